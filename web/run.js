@@ -200,12 +200,21 @@ const endOf = ({ first, answer }) => first + answer.results.length;
 const labsOf = (answer) => Object.keys(answer.coverage.covered).length;
 
 /**
- * Whether it covers as many labs as the earlier one, and among them all that had hits.
+ * The labs that its hits and verdicts may rest on. An answer does not say which lab gave a decoy its match.
+ * @param {Answer} answer
+ */
+const sourcesOf = ({ assessments, coverage, results }) =>
+  assessments?.some(({ verdict, winner }) => verdict === "decoy_won" || winner?.decoy)
+    ? Object.keys(coverage.covered)
+    : results.flatMap(({ hits }) => hits.map(({ lab }) => lab));
+
+/**
+ * Whether it covers as many labs as the earlier one, and among them all sources of that.
  * @param {Answer} answer
  * @param {Answer} earlier
  */
 const losesNothing = (answer, earlier) =>
-  labsOf(answer) >= labsOf(earlier) && earlier.results.every(({ hits }) => hits.every(({ lab }) => Object.hasOwn(answer.coverage.covered, lab)));
+  labsOf(answer) >= labsOf(earlier) && sourcesOf(earlier).every((lab) => Object.hasOwn(answer.coverage.covered, lab));
 
 /** @param {Answer} answer */
 const unanswered = (answer) => new Error(`No lab answered. ${whyUnanswered(answer)}`);

@@ -15,7 +15,7 @@
  * @typedef {{rank: number, peptide: string, charge: number, score: number, matched_ions: number, evidence: number,
  *   margin: number, calculated_mz: number, isotope_error: number, mass_error_ppm: number}} Match
  *
- * @typedef {{verdict: string, target: Match | null, unproven_order: string | null, winner: object | null}} Assessment
+ * @typedef {{verdict: string, target: Match | null, unproven_order: string | null, winner: {decoy: boolean} | null}} Assessment
  *
  * @typedef {{q_value: number, confident: boolean, identified: boolean, peptide_q_value: number}} QValues
  *

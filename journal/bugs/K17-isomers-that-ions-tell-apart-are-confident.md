@@ -55,4 +55,4 @@ The probes `swab_has_confident_isomers` and `near_isomers_are_identified`, in wh
 ## Cost
 
 About 1% of the right matches of real runs, and 2 to 3.4% at 0.5 Da. Assessing a spectrum took 36 to 49 µs, and now takes up to about twice that, on a busy machine in a debug build.
-A label of up to 256 residues now has rivals too, and its time at a gateway was not measured.
+A label of up to 256 residues now has rivals too, which [made gateways late](U60-long-labels-make-identify-late.md) at first.

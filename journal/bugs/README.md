@@ -106,6 +106,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U42 | [A resumed `identify` is complete and even, though it lacks a deposit and a lab](U42-resumed-run-is-complete-without-a-deposit.md) |
 | U43 | [A repeated `identify --require-complete` throws away the matches that it had](U43-repeated-identify-swaps-a-labs-matches-away.md) |
 | U44 | [Asking again on the page swaps one lab's hits for another's](U44-asking-again-swaps-a-labs-hits-away.md) |
+| U60 | [Long labels made `POST /v1/identify` reply after its deadline](U60-long-labels-make-identify-late.md) |
+| U61 | [A repeated run forgot a rival, and identified what it had ruled out](U61-repeat-forgets-a-rival.md) |
+| U62 | [A small file of two enzymes lost a true protein](U62-few-peptides-of-a-second-enzyme.md) |
+| U63 | [A client swapped a sound gateway's answer for that of an isolated one](U63-isolated-gateways-answer-wins.md) |
 | U45 | [Naming another gateway first erases an unfinished `identify`](U45-other-gateway-wipes-an-unfinished-run.md) |
 | U46 | [Python's `as_of` repeats an identification at another false discovery rate](U46-python-as-of-forgets-the-fdr.md) |
 | K35 | [A revoked person came back, under other capitals or with a backup](K35-revoked-person-comes-back.md) |

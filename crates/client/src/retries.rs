@@ -38,6 +38,8 @@ pub(crate) struct Tries {
     first_failure: Option<Duration>,
     retry_after: Duration,
     unfit: BTreeSet<usize>,
+    /// Of the gateways that were left as cut off: the most labs that one covered, and that one.
+    best_left: Option<(usize, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +51,8 @@ pub struct Attempt {
     late_answers: u32,
     /// Some other node has not been tried yet.
     has_stand_in: bool,
+    /// The most labs that a gateway covered which was left as cut off.
+    covered_elsewhere: usize,
 }
 
 /// Why one attempt failed.
@@ -67,8 +71,8 @@ pub enum AttemptError {
     Late,
     /// An answer was begun and not finished, which is what a gateway does in place of a late one.
     CutShort,
-    /// The gateway answered, but it reaches no lab.
-    CutOff,
+    /// The gateway answered, but it reaches no lab. So many were covered unasked.
+    CutOff(usize),
     /// The gateway does not know the token, and says that it may not have heard of it yet.
     Uninformed(Problem),
     /// No other node and no later time would do better.
@@ -110,7 +114,14 @@ impl Nodes {
     pub(crate) fn attempt(&self, tries: &Tries) -> Attempt {
         let Tries { node, timeouts, late_answers, failures, .. } = *tries;
         let has_stand_in = failures + 1 < self.urls.len();
-        Attempt { url: self.urls[node].clone(), timeouts, late_answers, has_stand_in }
+        let covered_elsewhere = tries.best_left.map_or(0, |(covered, _)| covered);
+        Attempt {
+            url: self.urls[node].clone(),
+            timeouts,
+            late_answers,
+            has_stand_in,
+            covered_elsewhere,
+        }
     }
 
     pub(crate) fn note_success(&mut self, tries: &Tries, now: Duration) {
@@ -136,7 +147,14 @@ impl Nodes {
         let last = match failure {
             AttemptError::Final(error) => return Err(error),
             AttemptError::Unreachable(reason) => format!("{url} could not be reached: {reason}"),
-            AttemptError::CutOff => format!("{url} reaches no lab"),
+            AttemptError::CutOff(covered) => {
+                if tries.failures < nodes {
+                    tries.best_left = tries.best_left.max(Some((covered, tries.node)));
+                } else if let Some((_, best)) = tries.best_left.take() {
+                    (pauses, next) = (false, best);
+                }
+                format!("{url} reaches no lab")
+            }
             AttemptError::Uninformed(problem) => rule_out(problem.into())?,
             AttemptError::Barred(reason) => {
                 rule_out(Error::Proxy(format!("cannot reach {url}: {reason}")))?
@@ -199,7 +217,8 @@ impl Attempt {
         deadline + TRAVEL_TIME * (1 << self.timeouts.min(7))
     }
 
-    /// Fails for the answer of a gateway that is cut off, unless all the others have been tried.
+    /// Fails for the answer of a gateway that is cut off, unless all the others have been tried,
+    /// and none of them covered more. The best of those is asked once more, and its answer stands.
     /// The coverage alone does not tell if labs are covered unasked, so the gateway `says_so` too.
     pub fn check_reach(&self, coverage: &Coverage, says_so: bool) -> Result<(), AttemptError> {
         let mut reasons =
@@ -208,7 +227,9 @@ impl Attempt {
             reasons.peek().is_some() && reasons.all(|why| why == "unreachable" || why == "stalled");
         let is_cut_off =
             says_so || coverage.covered.is_empty() && (coverage.stale_members || has_lost_all);
-        if is_cut_off && self.has_stand_in { Err(AttemptError::CutOff) } else { Ok(()) }
+        let covered = coverage.covered.len();
+        let may_do_better = self.has_stand_in || covered < self.covered_elsewhere;
+        if is_cut_off && may_do_better { Err(AttemptError::CutOff(covered)) } else { Ok(()) }
     }
 
     /// A gateway's deadline does not count the way there and back, which may be why answers are late.
@@ -291,5 +312,18 @@ mod tests {
         nodes.note_failure(&mut tries, failure, Duration::ZERO).unwrap();
         let second = nodes.attempt(&tries);
         assert!(second.url == "b" && second.check_reach(&lacking("unreachable"), false).is_ok());
+    }
+
+    #[test]
+    fn if_all_gateways_are_cut_off_the_one_that_covers_most_is_asked_once_more() {
+        let nodes = Nodes::new(&["a".into(), "b".into(), "c".into()], Duration::ZERO);
+        let (mut tries, none) = (nodes.begin(), Coverage::default());
+        let one = Coverage { covered: [("unasked".into(), 1)].into(), ..Coverage::default() };
+        for coverage in [&none, &one, &none] {
+            let failure = nodes.attempt(&tries).check_reach(coverage, true).unwrap_err();
+            nodes.note_failure(&mut tries, failure, Duration::ZERO).unwrap();
+        }
+        let last = nodes.attempt(&tries);
+        assert!(last.url == "b" && last.check_reach(&none, true).is_ok());
     }
 }

@@ -21,6 +21,10 @@ impl Sources {
         }
     }
 
+    pub fn labs(&self) -> BTreeSet<String> {
+        self.0.keys().cloned().collect()
+    }
+
     /// Whether one of them that `batch` searched may have been taken away by `now`.
     pub fn has_lost_one(&self, batch: &Coverage, now: &Coverage) -> bool {
         self.0.iter().filter(|(lab, _)| batch.covered.contains_key(*lab)).any(|(lab, deposits)| {

@@ -35,18 +35,25 @@ pub fn assess_batch(
 
 /// [`assess_batch`], for spectra that were prepared before their search.
 pub fn assess_prepared(
-    PreparedBatch(pairs): &PreparedBatch,
+    batch: &PreparedBatch,
     mut answer: SearchAnswer,
     options: &SearchOptions,
 ) -> IdentifyAnswer {
-    let mut decoy_results = answer.results.split_off(pairs.len()).into_iter();
-    let assessments = (pairs.iter().zip(&answer.results))
-        .map(|(pair, result)| {
-            let of_decoy = pair.decoy.as_ref().and_then(|_| decoy_results.next());
-            compete(pair, &result.hits, of_decoy.as_ref().map(|it| &it.hits[..]), options)
-        })
-        .collect();
+    let assessments = assess_one_by_one(batch, &mut answer, options).collect();
     IdentifyAnswer { search: answer, assessments }
+}
+
+/// [`assess_prepared`], for a caller that must be able to pause or stop between two spectra.
+pub fn assess_one_by_one(
+    PreparedBatch(pairs): &PreparedBatch,
+    answer: &mut SearchAnswer,
+    options: &SearchOptions,
+) -> impl Iterator<Item = Assessment> + Send {
+    let mut decoy_results = answer.results.split_off(pairs.len()).into_iter();
+    pairs.iter().zip(&answer.results).map(move |(pair, result)| {
+        let of_decoy = pair.decoy.as_ref().and_then(|_| decoy_results.next());
+        compete(pair, &result.hits, of_decoy.as_ref().map(|it| &it.hits[..]), options)
+    })
 }
 
 /// Each side is a spectrum with its hits. The one with more evidence wins, and a tie is the decoy's.

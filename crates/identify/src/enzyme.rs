@@ -18,8 +18,8 @@ struct Sites {
 
 impl Enzymes {
     /// The first digest has the sites of all `peptides`, and trypsin's. The peptides that do not end
-    /// as trypsin's do may be of a second, however few they are beside the rest. If the whole run is
-    /// too small to tell, they may be of any usual enzyme.
+    /// as trypsin's do may be of a second, however few they are beside the rest. If they are too few
+    /// to tell, but over a tenth of all, they may be of any usual enzyme.
     pub fn of(peptides: &[&[u8]]) -> Enzymes {
         let is_other = |it: &&[u8]| !it.is_empty() && !follows_a_site(it, it.len());
         let others = Vec::from_iter(peptides.iter().copied().filter(is_other));
@@ -27,7 +27,7 @@ impl Enzymes {
         let mut first = Sites::of(if are_strays { &[] } else { peptides });
         first.after.extend(b"KR");
         let mut digests = vec![first, Sites::of(&others)];
-        if peptides.len() < FEWEST_PEPTIDES && !others.is_empty() {
+        if others.len() < FEWEST_PEPTIDES && 10 * others.len() > peptides.len() {
             let usual = |(after, before): (&str, &str)| Sites {
                 after: after.into(),
                 before: before.into(),

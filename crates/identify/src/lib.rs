@@ -27,7 +27,7 @@ mod trypsin;
 mod variant;
 mod warnings;
 
-pub use competition::{assess, assess_batch, assess_prepared, search_options};
+pub use competition::{assess, assess_batch, assess_one_by_one, assess_prepared, search_options};
 pub use copies::Copies;
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
 pub use digest::{digest, digest_for, mark_background};

@@ -127,3 +127,9 @@ fn in_a_run_too_small_to_tell_any_usual_enzyme_may_have_cut_both_ends() {
 fn one_stray_end_among_ten_peptides_is_no_site() {
     assert!(groups(">uncut\nGPLSELLRG\n", "LSELLR AK CK DK EK FK GK HK MK AAP").is_empty());
 }
+
+#[test]
+fn under_ten_peptides_of_a_second_enzyme_count_in_a_small_run() {
+    let fasta = ">gluc\nGEHTFGSLVEG\n>uncut\nGELSELLRG\n";
+    assert_eq!(groups(fasta, "HTFGSLVE AAE CCE LSELLR AK CK DK FK HK MK NK"), ["gluc[]"]);
+}

@@ -11,7 +11,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use api::{Coverage, IdentifyAnswer};
+use api::{Assessment, Coverage, IdentifyAnswer, SearchAnswer};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -37,11 +37,22 @@ pub struct Checkpoint {
     pub sources: Sources,
     filter: FilterWatch,
     /// The batches that are being asked for again, each with the parts of its new answer so far.
-    repeats: BTreeMap<BatchKey, Vec<(BatchKey, IdentifyAnswer)>>,
+    repeats: BTreeMap<BatchKey, Vec<Line>>,
     /// How many of those have kept their earlier answers.
     pub repeated_in_vain: usize,
     /// The labs that have joined or deposited since a batch of an earlier try was searched.
     pub grown_labs: BTreeSet<String>,
+}
+
+/// A batch as it is written.
+type Line = (BatchKey, SavedAnswer, Vec<Assessment>);
+
+#[derive(Serialize)]
+struct SavedAnswer {
+    #[serde(flatten)]
+    search: SearchAnswer,
+    /// Those of rivals and of the decoys' hits too, which are not kept.
+    labs_with_hits: BTreeSet<String>,
 }
 
 /// The batches of earlier lines that are `outdated` no longer count.
@@ -81,7 +92,7 @@ impl Checkpoint {
             let batch = parse(&line).ok().filter(|_| line.ends_with(b"\n"));
             is_sound = batch.is_some();
             if let Some((key, answer)) = batch {
-                make_way(&mut lines, &mut sizes, key, &answer);
+                make_way(&mut lines, &mut sizes, key, &answer.assessments);
                 lines.insert(key, end..end + line.len() as u64);
             }
         }
@@ -137,19 +148,29 @@ impl Checkpoint {
     }
 
     /// Of each spectrum's hits, only that of its best match is kept. A batch that was
-    /// [asked for again](Self::ask_again) may keep its earlier answer.
-    pub fn add(&mut self, key: BatchKey, mut answer: IdentifyAnswer) -> io::Result<()> {
+    /// [asked for again](Self::ask_again) may keep its earlier answer. `sources` are those of all
+    /// its hits, and of its decoys'.
+    pub fn add(
+        &mut self,
+        key: BatchKey,
+        mut answer: IdentifyAnswer,
+        sources: Sources,
+    ) -> io::Result<()> {
         for (result, assessment) in answer.search.results.iter_mut().zip(&answer.assessments) {
             let best =
                 assessment.target.as_ref().map(|best| result.hits.swap_remove(best.rank - 1));
             result.hits = best.into_iter().collect();
         }
-        self.weigh_repeat(key, answer)?.into_iter().try_for_each(|(key, it)| self.append(key, it))
+        let saved = SavedAnswer { search: answer.search, labs_with_hits: sources.labs() };
+        self.sources.add(sources);
+        let lines = self.weigh_repeat((key, saved, answer.assessments))?;
+        lines.iter().try_for_each(|line| self.append(line))
     }
 
-    fn append(&mut self, key: BatchKey, answer: IdentifyAnswer) -> io::Result<()> {
-        make_way(&mut self.lines, &mut self.sizes, key, &answer);
-        let mut line = serde_json::to_vec(&(key, answer.search, answer.assessments))?;
+    fn append(&mut self, batch: &Line) -> io::Result<()> {
+        let (key, _, ref assessments) = *batch;
+        make_way(&mut self.lines, &mut self.sizes, key, assessments);
+        let mut line = serde_json::to_vec(batch)?;
         line.push(b'\n');
         self.file.write_all(&line)?;
         let end = self.file.stream_position()?;
@@ -311,9 +332,9 @@ fn make_way(
     lines: &mut BTreeMap<BatchKey, Range<u64>>,
     sizes: &mut BTreeMap<BatchKey, u32>,
     (file, first): BatchKey,
-    answer: &IdentifyAnswer,
+    assessments: &[Assessment],
 ) {
-    let size = answer.assessments.len() as u32;
+    let size = assessments.len() as u32;
     while let Some((&key, _)) = (sizes.range((file, 0)..(file, first + size)).next_back())
         .filter(|((_, start), spectra)| start + *spectra > first)
     {
@@ -360,15 +381,15 @@ mod tests {
         let path = folder.path().join(Checkpoint::FILE_NAME);
         let open = |search: &str| Checkpoint::open(folder.path(), &json!(search));
         let mut first = open("run").unwrap();
-        first.add((0, 100), answer(1)).unwrap();
-        first.add((0, 0), answer(2)).unwrap();
+        first.add((0, 100), answer(1), Sources::default()).unwrap();
+        first.add((0, 0), answer(2), Sources::default()).unwrap();
         assert!(open("run").is_err());
         first.file.set_len(path.metadata().unwrap().len() - 1).unwrap();
         drop(first);
 
         let mut second = open("run").unwrap();
         assert_eq!(second.done(), [(0, 100)].into());
-        second.add((0, 0), answer(3)).unwrap();
+        second.add((0, 0), answer(3), Sources::default()).unwrap();
         assert_eq!(Vec::from_iter(second.batches().map(Result::unwrap)), [answer(3), answer(1)]);
         drop(second);
 
@@ -388,9 +409,9 @@ mod tests {
         for (key, size) in
             [((0, 0), 50), ((0, 50), 50), ((0, 100), 50), ((0, 150), 9), ((1, 70), 5)]
         {
-            first.add(key, of_size(size)).unwrap();
+            first.add(key, of_size(size), Sources::default()).unwrap();
         }
-        first.add((0, 70), of_size(80)).unwrap();
+        first.add((0, 70), of_size(80), Sources::default()).unwrap();
         let left = [((0, 0), 50), ((0, 70), 80), ((0, 150), 9), ((1, 70), 5)].into();
         assert_eq!(first.sizes(), left);
         drop(first);
@@ -402,8 +423,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let open = || Checkpoint::open(folder.path(), &json!("run")).unwrap();
         let mut first = open();
-        first.add((0, 0), answer(3)).unwrap();
-        first.add((0, 100), answer(1)).unwrap();
+        first.add((0, 0), answer(3), Sources::default()).unwrap();
+        first.add((0, 100), answer(1), Sources::default()).unwrap();
         drop(first);
         let mut second = open();
         assert_eq!(second.forget_outdated(answer(1).search.coverage).unwrap(), 1);
@@ -417,8 +438,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let open = || Checkpoint::open(folder.path(), &json!("run")).unwrap();
         let mut first = open();
-        first.add((0, 0), answer(3)).unwrap();
-        first.add((0, 100), answer(2)).unwrap();
+        first.add((0, 0), answer(3), Sources::default()).unwrap();
+        first.add((0, 100), answer(2), Sources::default()).unwrap();
         drop(first);
         let mut second = open();
         let now = Coverage { era: Some("later".to_owned()), ..answer(3).search.coverage };
@@ -439,8 +460,8 @@ mod tests {
         };
         let folder = tempfile::tempdir().unwrap();
         let mut checkpoint = Checkpoint::open(folder.path(), &json!("run")).unwrap();
-        checkpoint.add((0, 0), omitting(20_000)).unwrap();
-        checkpoint.add((0, 100), omitting(20_001)).unwrap();
+        checkpoint.add((0, 0), omitting(20_000), Sources::default()).unwrap();
+        checkpoint.add((0, 100), omitting(20_001), Sources::default()).unwrap();
         let missing = json!({"covered": {}, "missing": {"hill": "stalled"}});
         checkpoint.forget_outdated(serde_json::from_value(missing).unwrap()).unwrap();
         assert_eq!(checkpoint.done(), [(0, 100)].into());
@@ -477,10 +498,13 @@ mod tests {
         for (first_part, batches) in [("hill", 2), ("dale", 1)] {
             let folder = tempfile::tempdir().unwrap();
             let mut checkpoint = Checkpoint::open(folder.path(), &json!("run")).unwrap();
-            checkpoint.append((0, 0), from("hill", 100)).unwrap();
+            // The hit is no spectrum's best match, so only its lab is kept.
+            let (earlier, mut sources) = (from("hill", 100), Sources::default());
+            sources.note(&earlier.search.results);
+            checkpoint.add((0, 0), earlier, sources).unwrap();
             checkpoint.ask_again(|_| true).unwrap();
-            checkpoint.add((0, 0), from(first_part, 50)).unwrap();
-            checkpoint.add((0, 50), from("hill", 50)).unwrap();
+            checkpoint.add((0, 0), from(first_part, 50), Sources::default()).unwrap();
+            checkpoint.add((0, 50), from("hill", 50), Sources::default()).unwrap();
             assert_eq!(
                 (checkpoint.done().len(), checkpoint.sizes().values().sum()),
                 (batches, 100u32)

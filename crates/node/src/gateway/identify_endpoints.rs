@@ -4,20 +4,22 @@
 //! admission, budgets, coverage and deadline.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use api::{MAX_IDENTIFY_SPECTRA, Problem, QValuesAnswer, QValuesRequest, Winner};
+use api::{IdentifyAnswer, MAX_IDENTIFY_SPECTRA, Problem, QValuesAnswer, QValuesRequest, Winner};
 use axum::extract::{Request, State};
 use axum::response::Response;
 use identify::PreparedBatch;
 
 use super::batch_search::{self, Search, Searched};
-use super::deadline::Deadline;
-use super::resource_shares::out_of_memory;
+use super::deadline::{Deadline, refuse_after, too_late};
+use super::resource_shares::{ResourceShares, out_of_memory};
 use super::{Gateway, answer, caller};
 
 /// The search ends this much sooner, or a tenth of the deadline, so that its hits can be weighed.
 const WEIGHING: Duration = Duration::from_millis(50);
+/// The weighing gives up its thread and its turn after so long.
+const SLICE: Duration = Duration::from_millis(5);
 /// The q-values of so many take no longer than parsing a large batch.
 const FEW_WINNERS: usize = 50_000;
 /// More than the largest body holds, if its winners name their fields.
@@ -34,15 +36,44 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
             batch_search::search(gateway, &mut caller, search, for_search).await?;
         // Up to half of them are decoys.
         caller.size.items = caller.size.items.div_ceil(2);
-        let assess = || {
-            let answer = answer::to_api(&answer, ids, view);
-            Ok(to_json(&identify::assess_prepared(&prepared, answer, &options)))
-        };
-        // The hits are few, so this is like parsing a small body.
-        let json = gateway.shares.parse(&caller.researcher, 0, assess).await?;
-        caller.reply_by(deadline, json)
+        let mut search = answer::to_api(&answer, ids, view);
+        let work = identify::assess_one_by_one(&prepared, &mut search, &options);
+        let end = deadline.last_start(caller.size, 0);
+        let assessments = collect_by(end, &gateway.shares, &caller.researcher, work).await?;
+        caller.reply_by(deadline, to_json(&IdentifyAnswer { search, assessments }))
     });
     gateway.batches.count(answering.await)
+}
+
+/// Does the `work` in slices, each in the researcher's turn, and gives up at `end`.
+/// Labs choose the labels, and a long one takes milliseconds to weigh.
+async fn collect_by<T>(
+    end: Instant,
+    shares: &ResourceShares,
+    researcher: &Arc<str>,
+    mut work: impl Iterator<Item = T>,
+) -> Result<Vec<T>, Problem> {
+    let mut done = Vec::new();
+    let mut leaves_more = || {
+        let pause = Instant::now() + SLICE;
+        for item in work.by_ref() {
+            done.push(item);
+            refuse_after(end)?;
+            if Instant::now() >= pause {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    let slices = async {
+        while shares.parse(researcher, 0, || refuse_after(end).and_then(|()| leaves_more())).await?
+        {
+            tokio::task::yield_now().await;
+        }
+        Ok::<(), Problem>(())
+    };
+    tokio::time::timeout_at(end.into(), slices).await.map_err(|_| too_late())??;
+    Ok(done)
 }
 
 /// The search of the spectra and their decoys, what is needed to assess it, and its deadline.
@@ -106,4 +137,23 @@ fn read_winners(body: &[u8]) -> Result<(Vec<Winner>, f64), Problem> {
 
 fn to_json(value: &impl serde::Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("it is plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn long_work_lets_others_finish_and_is_refused_at_its_end() {
+        let (shares, researcher, now) = (ResourceShares::new(1), "ada".into(), Instant::now());
+        let slow = |items| (0..items).inspect(|_| std::thread::sleep(SLICE));
+        let within = |time, items| collect_by(now + time, &shares, &researcher, slow(items));
+        let ample = Duration::from_secs(600);
+        tokio::select! {
+            biased;
+            _ = within(ample, 1000) => panic!("it kept the thread"),
+            short = within(ample, 3) => assert_eq!(short.unwrap(), [0, 1, 2]),
+        }
+        assert_eq!(within(SLICE * 20, 1000).await.unwrap_err().status, 503);
+    }
 }

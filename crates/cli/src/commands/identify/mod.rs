@@ -367,9 +367,8 @@ fn search_files(
             let mut spectra = 0;
             while let Some((batch, assessed)) = answers.try_next().await? {
                 checkpoint
-                    .add((batch.file, batch.places[0]), assessed)
+                    .add((batch.file, batch.places[0]), assessed, batch.sources)
                     .context("cannot keep the results")?;
-                checkpoint.sources.add(batch.sources);
                 spectra += batch.spectra.len();
                 progress.set_position(batch.bytes_read);
                 progress.set_prefix(spectra.to_string());

@@ -1,10 +1,20 @@
 //! What a later try does with the batches that lack something, though all that they have still holds.
 
+use std::collections::BTreeSet;
 use std::io;
 
-use api::{Coverage, IdentifyAnswer};
+use api::Coverage;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use super::{BatchKey, Checkpoint, parse};
+use super::{BatchKey, Checkpoint, Line};
+
+#[derive(Deserialize)]
+struct EarlierAnswer {
+    coverage: Coverage,
+    /// 0.3.0 did not write them, so any covered lab may be one.
+    labs_with_hits: Option<BTreeSet<String>>,
+}
 
 impl Checkpoint {
     /// Has the batches that fall short searched again. Until then they stay as they are.
@@ -23,32 +33,30 @@ impl Checkpoint {
     }
 
     /// The batches to write, now that this one has come. A new answer replaces an earlier one only if
-    /// each of its parts covers as many labs, and among them all members that gave a match.
-    pub(super) fn weigh_repeat(
-        &mut self,
-        key: BatchKey,
-        answer: IdentifyAnswer,
-    ) -> io::Result<Vec<(BatchKey, IdentifyAnswer)>> {
+    /// each of its parts covers as many labs, and among them all members that gave any hit.
+    pub(super) fn weigh_repeat(&mut self, batch: Line) -> io::Result<Vec<Line>> {
+        let (key, size) = (batch.0, batch.2.len() as u32);
         self.repeats.retain(|earlier, _| self.lines.contains_key(earlier));
         let end_of = |earlier: &BatchKey| earlier.1 + self.sizes[earlier];
         let around = self.repeats.range_mut((key.0, 0)..=key).next_back();
         let Some((&earlier, parts)) = around.filter(|(earlier, _)| key.1 < end_of(earlier)) else {
-            return Ok(vec![(key, answer)]);
+            return Ok(vec![batch]);
         };
-        let is_last = key.1 + answer.assessments.len() as u32 >= end_of(&earlier);
-        parts.push((key, answer));
+        let is_last = key.1 + size >= end_of(&earlier);
+        parts.push(batch);
         if !is_last {
             return Ok(Vec::new());
         }
         let parts = self.repeats.remove(&earlier).expect("it was just found");
-        let earlier = parse(&self.read(&self.lines[&earlier])?)?.1.search;
+        let (IgnoredAny, EarlierAnswer { coverage, labs_with_hits }, IgnoredAny) =
+            serde_json::from_slice(&self.read(&self.lines[&earlier])?)?;
+        let sources = labs_with_hits.unwrap_or_else(|| coverage.covered.keys().cloned().collect());
         let loses_nothing = |now: &Coverage| {
-            let members = earlier.coverage.covered.keys().filter(|lab| !now.has_taken_out(lab));
-            let mut sources = earlier.results.iter().flat_map(|it| &it.hits).map(|hit| &hit.lab);
+            let members = coverage.covered.keys().filter(|lab| !now.has_taken_out(lab));
             now.covered.len() >= members.count()
-                && sources.all(|lab| now.covered.contains_key(lab) || now.has_taken_out(lab))
+                && sources.iter().all(|lab| now.covered.contains_key(lab) || now.has_taken_out(lab))
         };
-        if parts.iter().all(|(_, part)| loses_nothing(&part.search.coverage)) {
+        if parts.iter().all(|(_, part, _)| loses_nothing(&part.search.coverage)) {
             return Ok(parts);
         }
         self.repeated_in_vain += 1;
@@ -57,7 +65,7 @@ impl Checkpoint {
 
     /// Sets [`Checkpoint::grown_labs`]. No later batch may be left that would show them.
     pub fn note_growth(&mut self, now: &Coverage) -> io::Result<()> {
-        let mut grown = std::collections::BTreeSet::new();
+        let mut grown = BTreeSet::new();
         for (place, batch) in self.lines.values().zip(self.coverages()) {
             let then = batch?;
             let has_grown = |lab: &&String| match then.covered.get(*lab) {
