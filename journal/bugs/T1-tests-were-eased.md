@@ -19,6 +19,8 @@ They were found by an independent reader of [the changed tests](../changed-tests
 | T11 | `plant-bugs` missed 3 of 35. Two plants or checkers were then changed, and nobody else read that |
 | T14 | Never checked: the container, a real power cut, floods over TLS, rot in a ledger under faults, and `disk_hangs` in `status` |
 
+The lab's simulation is also too lenient since the fix of [S15](S15-replacements-after-a-lost-disk.md). Its `contested` excuses erasing any replacement that has no receipt, even one with no rival and no retirement.
+
 ## Leads
 
 Give each test its strictness back and fix the system, or replace it with one as strict that somebody else checks.

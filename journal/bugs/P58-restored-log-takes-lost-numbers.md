@@ -1,0 +1,20 @@
+# P58: A restored `log/` gives its files other deposits' numbers
+
+An independent tester of the operator's tools found it. 0.3.0 renumbers too, and does not notice the loss. It is open.
+
+## How it shows
+
+The directory is restored, and a lab of one node is restored from a current backup of `log/`. Deposit 2 had been withdrawn, so the files with the receipts 3 and 4 become deposits 2 and 3. Deposits that were sent at once can change places too. It showed in 6 runs of 6.
+The lab is then `damaged`, and its later `data_dir` no longer mends it. `/healthz` says to repeat "the removal of deposit 2", which is now another file.
+
+## Cause
+
+A lone node that starts records every file without a number before it confirms, and the loss is found only after that. The fix of [K61](K61-power-cut-gives-a-lost-number-away.md) guards only losses that the directory knows already.
+
+## Leads
+
+Have the node find out what the gateways have seen before it records those files. We have not tried that.
+
+## Tests
+
+The probe `restored_log_takes_lost_numbers` is expected to fail.
