@@ -22,12 +22,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| G20 | [The loser of two racing `--replace` commands can never deposit its files](G20-outrun-replacement-is-barred.md) |
 | G21 | [A late `--replace` erases the deposit that its curator has since confirmed](G21-late-replace-erases-a-kept-deposit.md) |
-| G22 | [A `--replace=N` that is still retrying brings a retired run back](G22-retried-replacement-revives-a-retired-run.md) |
 | P58 | [A restored `log/` gives its files other deposits' numbers](P58-restored-log-takes-lost-numbers.md) |
 | G24 | [A node that was taken out of `peers`, and reaches no directory, answers with an old context](G24-cut-off-node-vouches-for-an-old-context.md) |
-| G23 | [`--replace=N` just after a retirement is sometimes refused, with a false reason](G23-replace-after-a-retirement-is-refused.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
@@ -689,6 +686,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
 | G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
 | G17 | [A `--replace` that a proxy delivers late withdraws a later reading that has a receipt](G17-late-replace-withdraws-a-later-reading.md) |
+| G20 | [The loser of two racing `--replace` commands can never deposit its files](G20-outrun-replacement-is-barred.md) |
+| G22 | [A `--replace=N` that is still retrying brings a retired run back](G22-retried-replacement-revives-a-retired-run.md) |
+| G23 | [`--replace=N` just after a retirement is sometimes refused, with a false reason](G23-replace-after-a-retirement-is-refused.md) |
 | G18 | [An index that outlasts a restore gives another reading's peptides](G18-index-of-another-reading-outlasts-a-restore.md) |
 | G15 | [A node that was taken out of `peers` gives `complete` answers with a removed disease](G15-unlisted-node-vouches-for-an-old-context.md) |
 | H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |

@@ -113,8 +113,17 @@ impl Lab {
     /// The same from whichever node answers first, which later requests then go to. For a caller
     /// that has no time to wait for a silent node.
     pub async fn removals_at_once(&self) -> Option<api::Removals> {
+        self.race_for_removals("").await
+    }
+
+    /// The same once the node has read the directory, so that it lacks no retirement.
+    pub async fn confirmed_removals(&self) -> Option<api::Removals> {
+        self.race_for_removals("?confirmed=true").await
+    }
+
+    async fn race_for_removals(&self, query: &'static str) -> Option<api::Removals> {
         let attempt = self.failover.race(HEAD_START, |Attempt { url, .. }| async move {
-            let request = self.failover.http.get(format!("{url}/v1/removals"));
+            let request = self.failover.http.get(format!("{url}/v1/removals{query}"));
             exchange(&url, request.timeout(SILENCE)).await
         });
         attempt.await

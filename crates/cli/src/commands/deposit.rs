@@ -65,7 +65,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let answer = Answer { new, beside: beside.clone(), replace };
     arguments.selection.context.read()?;
     let (runtime, lab) = arguments.lab.connect()?;
-    let seen = (replace == Some(Replace::Known)).then(|| runtime.block_on(removals_so_far(&lab)));
+    let seen = replace.map(|it| runtime.block_on(removals_so_far(&lab, it)));
     let (mut saved, mut failed) = (Vec::new(), Vec::new());
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
@@ -132,9 +132,14 @@ async fn with_deposits_so_far(
 }
 
 /// The withdrawals that came before this command. If the lab does not say at once, none is known to.
-async fn removals_so_far(lab: &client::Lab) -> String {
-    match tokio::time::timeout(WAIT_FOR_REMOVALS, lab.without_retries().removals_at_once()).await {
-        Ok(Some(removals)) => removals.tag,
-        _ => api::Removals::NONE.to_owned(),
-    }
+async fn removals_so_far(lab: &client::Lab, replace: Replace) -> String {
+    let lab = lab.without_retries();
+    let removals = match replace {
+        Replace::Known => {
+            tokio::time::timeout(WAIT_FOR_REMOVALS, lab.removals_at_once()).await.ok().flatten()
+        }
+        // A number brings back a deposit that was retired, even a moment ago.
+        Replace::Deposit(_) => lab.confirmed_removals().await,
+    };
+    removals.map_or_else(|| api::Removals::NONE.to_owned(), |it| it.tag)
 }

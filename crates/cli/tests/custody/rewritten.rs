@@ -387,3 +387,32 @@ async fn a_replaced_deposit_is_not_revived_beside_its_replacement() {
     assert_eq!(send(&curator, 1, &file(3), "&replace=1").await, Ok(3));
     assert_eq!(live(&curator).await, [3]);
 }
+
+#[tokio::test]
+async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
+    let lab = Lab::of_nodes(1).await;
+    let (client, sources) = (lab.curator(LAB).client(), "1".repeat(64));
+    let send = async |seed, replace, seen: &str| {
+        let mut reading = tempfile::tempfile().unwrap();
+        std::io::Write::write_all(&mut reading, &file(seed)).unwrap();
+        let upload = client::Upload {
+            file: &reading,
+            name: "run.mgf",
+            skip_invalid: false,
+            sources: Some(&sources),
+            marks: &[],
+            only_new: false,
+            seen: Some(seen),
+            measured_at: None,
+            answer: &api::Answer { replace, ..Default::default() },
+            context: &Default::default(),
+        };
+        client.deposit(upload).await.map(|it| it.deposit).map_err(|it| it.to_string())
+    };
+    let (revive, none) = (Some(api::Replace::Deposit(1)), api::Removals::NONE);
+    assert_eq!(send(1, None, none).await, Ok(1));
+    client.withdraw(1, None).await.unwrap();
+    says(&send(2, revive, none).await.unwrap_err(), "withdrawn since this command began");
+    let seen = client.confirmed_removals().await.unwrap().tag;
+    assert_eq!(send(2, revive, &seen).await, Ok(2));
+}

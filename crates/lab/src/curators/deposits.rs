@@ -214,9 +214,14 @@ pub async fn withdraw_file(
 
 pub async fn removals(
     State(api): State<Arc<CuratorApi>>,
+    query: Result<Query<ListParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<Json<api::Removals>, Problem> {
     api.authorize(&headers)?;
+    if parameters(query)?.confirmed {
+        // Only the directory knows of a retirement that has just been made.
+        api.driver.request(Request::CatchUp).await?;
+    }
     // The same exchange brings the peers' withdrawals.
     api.driver.request(Request::HearPolicies).await?;
     let (tag, deposits) = api.driver.query(|it| (it.removals_tag(), it.deposits_so_far()));

@@ -70,6 +70,11 @@ pub enum DepositError {
          was replaced or deposited. To replace that one too, add --replace={0} (replace={0})"
     )]
     Overtaken(u32),
+    #[error(
+        "these files lost to another replacement of their run, and deposit {0} is searched, so \
+         nothing was deposited. To replace that one, add --replace={0} (replace={0})"
+    )]
+    Outrun(u32),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -107,6 +112,7 @@ impl From<DepositError> for Problem {
             DepositError::Removed(_)
             | DepositError::MayBeWithdrawn
             | DepositError::Overtaken(_)
+            | DepositError::Outrun(_)
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,

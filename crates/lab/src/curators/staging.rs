@@ -31,6 +31,12 @@ pub fn stage(
     let mut staged = match verdict {
         Verdict::Same => known().confirm(found.digest),
         Verdict::Restores => known().restore(disk, request, record())?,
+        // A command that is still retrying must overrule no removal that has come since it began.
+        Verdict::Replaces(old)
+            if comparison.has_unseen_removal && request.revival.is_some_and(|it| it.0 == old) =>
+        {
+            return Err(DepositError::MayBeWithdrawn);
+        }
         Verdict::Replaces(old) => Staged::anew(disk, request, found.next, Some(&old))?,
         Verdict::New => Staged::anew(disk, request, found.next, None)?,
         Verdict::FinishFirst => {
@@ -65,6 +71,7 @@ impl From<Objection> for DepositError {
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
             Objection::MayBeWithdrawn => DepositError::MayBeWithdrawn,
             Objection::Overtaken(number) => DepositError::Overtaken(number),
+            Objection::Outrun(number) => DepositError::Outrun(number),
             Objection::AfterAnother => DepositError::AfterAnother,
         }
     }

@@ -205,7 +205,11 @@ fn of_closed_lines(strays: BTreeSet<Digest>, inventory: &Inventory) -> Vec<Diges
     for old in ledger.withdrawn_files().take_while(|_| !strays.is_empty()) {
         let is_meant = |new: &Digest, replaces| ledger.has_mark(LineMark::Meant(*new, replaces));
         let heirs = meant.iter().copied().filter(|new| is_meant(new, shorten(old)));
-        let next = Some(successor(old)).filter(|next| strays.contains(next));
+        // The files of a race's loser come back under that digest, to replace the winner.
+        let next = Some(successor(old)).filter(|next| {
+            let replaces = |it: &RecordedDeposit| is_meant(next, shorten(&it.digest));
+            strays.contains(next) && !inventory.lines().searched_later(*old).any(replaces)
+        });
         found.extend(heirs.chain(next).filter(|new| {
             inventory.lines().is_barred(*new, shorten(old))
                 && !next_revival(old, ledger).is_some_and(|revival| is_meant(new, revival))

@@ -153,6 +153,23 @@ impl<'a> LinesOf<'a> {
                 .any(|it| is_live(it, ledger))
     }
 
+    /// If this replacement lost to a quicker one, and was never searched: the reading of its run
+    /// that is searched now.
+    pub fn winner_over(self, own: &'a RecordedDeposit) -> Option<&'a RecordedDeposit> {
+        let (ledger, replaces) = (self.ledger, own.reading.provenance.replaces?);
+        if !ledger.is_withdrawn(&own.digest)
+            || !ledger.has_mark(LineMark::Meant(own.digest, replaces))
+            || ledger.has_mark(LineMark::Published(own.digest, replaces))
+        {
+            return None;
+        }
+        let rivals = self.rivals_of(own);
+        let has_lost = (rivals.iter())
+            .any(|it| it.number < own.number && it.reading.provenance.replaces == Some(replaces));
+        let latest = self.searched_instead_of(own.digest).max_by_key(|it| it.number);
+        latest.filter(|it| has_lost && rivals.contains(it))
+    }
+
     /// Whether this unpublished record must stay so. A revival at a node of 0.3.0 looks like a barred
     /// replacement, and may get its receipt at any moment. Only a newer node leaves the mark.
     pub fn is_stopped(self, new: &RecordedDeposit) -> bool {

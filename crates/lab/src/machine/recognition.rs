@@ -24,6 +24,8 @@ pub struct Recognised {
     pub replaced: Option<u32>,
     /// The number of the deposit that is searched in its place.
     pub replaced_by: Option<u32>,
+    /// The deposit that is searched because this one lost a race to replace the same reading.
+    pub winner: Option<RecordedDeposit>,
     /// Why that deposit cannot be saved.
     pub removal: Option<Refusal>,
     /// No node of the lab has its file.
@@ -84,6 +86,7 @@ impl LabMachine {
                 && !self.services.reconciler.allows_copy(&digest, ledger),
             replaced: self.replaced_record(&digest).map(|old| old.number),
             replaced_by: inventory.lines().searched_instead_of(digest).map(|it| it.number).max(),
+            winner: record.as_ref().and_then(|it| inventory.lines().winner_over(it)).cloned(),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             is_unseen: false,

@@ -91,6 +91,8 @@ pub enum Objection {
     MayBeWithdrawn,
     /// That deposit may be a later reading than the upload.
     Overtaken(u32),
+    /// These files lost a race, and come back only in place of that deposit.
+    Outrun(u32),
 }
 
 /// `provenance` is that of a new deposit of the upload.
@@ -104,6 +106,15 @@ pub fn judge_upload(
         Some(Replace::Deposit(number)) => Some(number),
         _ => None,
     };
+    if let Some(winner) = &found.winner
+        && answer.replace.is_some()
+        && found.removal == Some(Refusal::Withdrawn)
+    {
+        return match named == Some(winner.number) {
+            true => Verdict::Replaces(winner.digest),
+            false => Verdict::Refuse(Objection::Outrun(winner.number)),
+        };
+    }
     if let Some((number, record)) = named.zip(found.record.as_ref())
         && number != record.number
         && named != found.replaced

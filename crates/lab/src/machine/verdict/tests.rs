@@ -27,6 +27,7 @@ fn recognised(record: Option<RecordedDeposit>, is_known: bool) -> Recognised {
         record,
         replaced: None,
         replaced_by: None,
+        winner: None,
         removal: None,
         is_lost: false,
         is_in_doubt: false,
@@ -81,6 +82,21 @@ fn an_earlier_upload_with_other_entries_is_never_confirmed() {
     assert_eq!(verdict(None, Some(record(1)), held(false)), Verdict::Ask(Doubt::OtherFlags));
     let replacing = verdict(Some(Replace::Known), Some(record(1)), held(false));
     assert_eq!(replacing, Verdict::Replaces([1; 32]));
+}
+
+#[test]
+fn the_loser_of_a_race_replaces_the_winner_only_by_its_number() {
+    let (winner, removal) = (Some(record(2)), Some(Refusal::Withdrawn));
+    let found = Recognised { winner, removal, ..recognised(Some(record(3)), true) };
+    let judge = |replace| {
+        let answer = Answer { replace, ..Answer::default() };
+        judge_upload(&answer, CONVERTED, &found, Evidence::Unknown(&Comparison::default()))
+    };
+    assert_eq!(judge(Some(Replace::Deposit(2))), Verdict::Replaces([2; 32]));
+    for other in [Replace::Known, Replace::Deposit(1), Replace::Deposit(3)] {
+        assert_eq!(judge(Some(other)), Verdict::Refuse(Objection::Outrun(2)));
+    }
+    assert_eq!(judge(None), Verdict::Refuse(Objection::Refusal(Refusal::Withdrawn)));
 }
 
 #[test]
