@@ -20,6 +20,7 @@ They were found by an independent reader of [the changed tests](../changed-tests
 | T14 | Never checked: the container, a real power cut, floods over TLS, rot in a ledger under faults, and `disk_hangs` in `status` |
 
 The lab's simulation is also too lenient since the fix of [S15](S15-replacements-after-a-lost-disk.md). Its `contested` excuses erasing any replacement that has no receipt, even one with no rival and no retirement.
+5094366d extends that to a replacement whose receipt the checker has already given up after a lost disk. Somebody else has read it: it is right where there is a rival, but it does not ask for one either.
 
 ## Leads
 
