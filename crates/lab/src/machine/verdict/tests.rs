@@ -87,7 +87,7 @@ fn an_earlier_upload_with_other_entries_is_never_confirmed() {
 #[test]
 fn the_loser_of_a_race_replaces_the_winner_only_by_its_number() {
     let (winner, removal) = (Some(record(2)), Some(Refusal::Withdrawn));
-    let found = Recognised { winner, removal, ..recognised(Some(record(3)), true) };
+    let found = Recognised { winner, removal, bytes: [7; 16], ..recognised(Some(record(3)), true) };
     let judge = |replace| {
         let answer = Answer { replace, ..Answer::default() };
         judge_upload(&answer, CONVERTED, &found, Evidence::Unknown(&Comparison::default()))
