@@ -74,7 +74,7 @@ pub(super) async fn search(
     caller.size = BatchSize { items, hits: items * usize::from(options.k) };
     let hit_bytes = if caller.accepts_gzip() { 0 } else { gateway.hit_bytes.load(Relaxed) };
     let cut_off = deadline.cut_off(caller.size, hit_bytes);
-    refuse_after(deadline.last_start(caller.size, 0))?;
+    refuse_after(deadline.last_start(0))?;
     // Before any wait, since names take far more once they are parsed than in their body.
     let selection_bytes = selection::claim_memory(&selection, &mut caller.memory)?;
     let pacing = &gateway.shares.pacing;

@@ -15,10 +15,8 @@ pub(super) const USUAL_HIT_BYTES: usize = 150;
 /// Those of a full batch with the default `k`.
 const ORDINARY_HITS: usize = 2000;
 /// What a socket does not take at once must cross the link first, whose rate a new connection does not
-/// show. An ordinary batch counts on 10 Mbit/s, since it must not be refused on an ordinary link.
-const ORDINARY_LINK_NANOS_PER_BYTE: u64 = 800;
-/// A larger one can be split, and counts on 2 Mbit/s.
-const SLOW_LINK_NANOS_PER_BYTE: u64 = 4000;
+/// show. We count on 10 Mbit/s, since a default batch must not be refused on an ordinary link.
+const LINK_NANOS_PER_BYTE: u64 = 800;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct BatchSize {
@@ -38,26 +36,25 @@ pub(super) struct Deadline {
 impl Deadline {
     /// When to stop waiting for labs, if a hit is likely to take so many bytes on the wire.
     ///
-    /// A large batch often has far fewer hits than it asks for, so no time is kept for a slow link.
+    /// A large batch often has far fewer hits than it asks for. So if half the deadline would not
+    /// carry them all over the link anyway, its labs get that time.
     pub fn cut_off(self, BatchSize { hits, .. }: BatchSize, hit_bytes: usize) -> Instant {
-        let sending = match hits {
-            ..=ORDINARY_HITS => {
-                self.sending(hits * hit_bytes.max(USUAL_HIT_BYTES), ORDINARY_LINK_NANOS_PER_BYTE)
-            }
-            _ => self.sending(hits * USUAL_HIT_BYTES, 0),
-        };
-        let margin = self.margin() + sending;
+        let bytes = hits * hit_bytes.max(USUAL_HIT_BYTES);
+        let mut margin = self.margin() + self.sending(bytes, LINK_NANOS_PER_BYTE);
+        if hits > ORDINARY_HITS && margin > self.length / 2 {
+            margin = self.margin() + self.sending(hits * USUAL_HIT_BYTES, 0);
+        }
         self.arrival + self.length - margin.min(self.length / 2)
     }
 
     /// When its answer must be begun, unless that has passed. If a shorter one would still be in time,
     /// the refusal says which batch would fit into the socket.
     pub fn check_answer(self, size: BatchSize, bytes: usize) -> Result<Instant, Problem> {
-        let last_start = self.last_start(size, bytes);
+        let last_start = self.last_start(bytes);
         if Instant::now() < last_start {
             return Ok(last_start);
         }
-        refuse_after(self.last_start(size, 0))?;
+        refuse_after(self.last_start(0))?;
         if bytes <= self.outlet.room {
             return Err(too_late());
         }
@@ -74,12 +71,8 @@ impl Deadline {
     }
 
     /// An answer of so many bytes must be begun before this, or be refused.
-    pub fn last_start(self, size: BatchSize, bytes: usize) -> Instant {
-        let link = match size.hits {
-            ..=ORDINARY_HITS => ORDINARY_LINK_NANOS_PER_BYTE,
-            _ => SLOW_LINK_NANOS_PER_BYTE,
-        };
-        let writing = WRITING.max(self.margin() / 4) + self.sending(bytes, link);
+    pub fn last_start(self, bytes: usize) -> Instant {
+        let writing = WRITING.max(self.margin() / 4) + self.sending(bytes, LINK_NANOS_PER_BYTE);
         self.arrival + self.length.saturating_sub(writing)
     }
 
@@ -141,10 +134,10 @@ mod tests {
 
     #[test]
     fn an_answer_that_its_socket_cannot_hold_is_given_the_round_trips_that_it_needs() {
-        let (deadline, hits) = (one_second(300_000), 200 * 10);
-        let last_start = deadline.last_start(of(hits), hits * 300);
+        let (deadline, hits) = (one_second(300_000), 200 * 20);
+        let last_start = deadline.last_start(hits * USUAL_HIT_BYTES);
         assert!(deadline.last_write() - last_start > 5 * deadline.outlet.round_trip);
-        assert!(deadline.cut_off(of(hits), 300) + Duration::from_millis(45) < last_start);
+        assert!(deadline.cut_off(of(hits), 0) + Duration::from_millis(45) < last_start);
     }
 
     #[test]
@@ -153,20 +146,31 @@ mod tests {
         let at = |millis| deadline.arrival + Duration::from_millis(millis);
         let (ordinary, large) = (200 * 10, 200 * 100);
         assert_eq!(deadline.cut_off(of(ordinary), 0), at(930));
-        assert!(deadline.last_start(of(ordinary), ordinary * USUAL_HIT_BYTES) > at(975));
-        assert!(deadline.last_start(of(large), large * USUAL_HIT_BYTES) <= at(940));
+        assert!(deadline.last_start(ordinary * USUAL_HIT_BYTES) > at(975));
+        assert!(deadline.last_start(large * USUAL_HIT_BYTES) <= at(940));
         let made = deadline.cut_off(of(large), 0) + Duration::from_millis(45);
-        assert!(deadline.last_start(of(large), large * USUAL_HIT_BYTES) > made);
+        assert!(deadline.last_start(large * USUAL_HIT_BYTES) > made);
     }
 
     #[test]
     fn an_answer_that_a_slow_link_would_cut_is_refused_with_the_size_that_fits() {
         let within =
             |seconds| Deadline { length: Duration::from_secs(seconds), ..one_second(3_000_000) };
-        let refusal = within(60).check_answer(of(200 * 100), 30_000_000).unwrap_err();
+        let refusal = within(20).check_answer(of(200 * 100), 30_000_000).unwrap_err();
         assert_eq!((refusal.status, refusal.fits), (503, Some(16)));
-        assert!(within(60).check_answer(of(16 * 100), 2_400_000).is_ok());
+        assert!(within(20).check_answer(of(16 * 100), 2_400_000).is_ok());
         assert!(within(600).check_answer(of(200 * 100), 30_000_000).is_ok());
+    }
+
+    #[test]
+    fn a_large_batch_that_waits_for_a_slow_lab_is_in_time_if_its_deadline_is_long_enough() {
+        let (short, size) = (one_second(319_488), of(200 * 50));
+        assert!(short.cut_off(size, 0) > short.arrival + Duration::from_millis(700));
+        for (seconds, hit_bytes) in [(3, 150), (6, 150), (8, 150), (60, 1200)] {
+            let deadline = Deadline { length: Duration::from_secs(seconds), ..short };
+            let made = deadline.cut_off(size, hit_bytes) + Duration::from_millis(45);
+            assert!(made < deadline.last_start(size.hits * hit_bytes));
+        }
     }
 
     #[test]
@@ -174,7 +178,7 @@ mod tests {
         let (deadline, size) = (one_second(319_488), of(200 * 10));
         for hit_bytes in [150, 250, 400] {
             let made = deadline.cut_off(size, hit_bytes) + Duration::from_millis(45);
-            assert!(made < deadline.last_start(size, size.hits * hit_bytes));
+            assert!(made < deadline.last_start(size.hits * hit_bytes));
         }
     }
 }
