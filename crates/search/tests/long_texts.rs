@@ -22,12 +22,12 @@ const NOTHING: (u32, u32, usize) = (0, 0, 0);
 /// Puts so many batches to a leaf at once. Returns what its parent reads about each batch: every
 /// lab's outcome, and how many hits came with it.
 fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Outcome, usize)>> {
-    let shared = UplinkRation::default();
-    relay_with(|| shared.clone(), labs, batches, behaviour)
+    relay_with(Duration::ZERO, labs, batches, behaviour)
 }
 
+/// The replies may wait so long in all for the ration that the labs share.
 fn relay_with(
-    ration: impl Fn() -> UplinkRation,
+    patience: Duration,
     labs: u16,
     batches: u64,
     behaviour: Behaviour,
@@ -84,12 +84,18 @@ fn relay_with(
             break;
         }
     }
-    let mut limits = HashMap::new();
+    let (mut limits, ration, until) = (HashMap::new(), UplinkRation::default(), now + patience);
     for (child, request) in requests {
-        let limit = limits.entry(child).or_insert_with(|| InboundLimit::new(ration(), now));
+        let limit = limits.entry(child).or_insert_with(|| InboundLimit::new(ration.clone(), now));
         let frame = wire::encode_up(&[Up::Reply(reply(&request, behaviour))]);
         assert!(frame.len() <= wire::MAX_FRAME_BYTES, "the lab could not have sent this");
         let mut sent: Vec<_> = wire::decode_up(&frame).map(Result::unwrap).collect();
+        while let [Up::Reply(reply)] = &sent[..]
+            && now < until
+            && limit.must_wait_for_uplink(&reply.hits, now)
+        {
+            now += Duration::from_millis(20);
+        }
         limit.admit_frame(frame.len(), &mut sent, now);
         sent.into_iter().for_each(|up| leaf.handle_child_message(child, up, now));
     }
@@ -155,10 +161,10 @@ fn a_lab_cannot_spread_the_same_bulk_over_many_batches() {
     assert_eq!(read.iter().filter(|batch| batch[&0].0 == Outcome::Covered).count(), 1);
 }
 
-/// The labs share no ration, as when they reply seconds apart, or through several leaves.
+/// The labs share one ration, so the last two must wait for it.
 #[test]
 fn long_texts_of_many_labs_go_up_in_several_frames() {
-    let read = relay_with(UplinkRation::default, 5, 1, |lab, entry| {
+    let read = relay_with(Duration::from_secs(1), 5, 1, |lab, entry| {
         if u16::from(entry % 5) == lab { LONG_WINDED } else { NOTHING }
     });
     assert_eq!(read[0].values().collect::<Vec<_>>(), [&(Outcome::Covered, 4000); 5]);

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use search::wire::{self, WireError};
 use search::{Aggregator, ChildId, InboundLimit, Up, UplinkRation, notice_frame, pieces};
 use spectra::LabId;
-use tokio::sync::watch;
+use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::task::JoinSet;
 
 use crate::driver::Driver;
 
@@ -20,6 +21,9 @@ use crate::driver::Driver;
 const LARGE_FRAME_BYTES: usize = 256 << 10;
 /// A busy lab answers about so many requests in one frame, or fewer.
 const USUAL_FRAME_MESSAGES: usize = 128;
+/// A reply that waits for the uplink's ration tries so often, for five seconds in all.
+const UPLINK_TRIES: usize = 250;
+const UPLINK_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct LabLinks {
     driver: Arc<Driver<Aggregator>>,
@@ -34,8 +38,28 @@ pub struct LabLinks {
 /// What all the links of one lab's node have together.
 struct NodeShare {
     limit: Mutex<InboundLimit>,
-    /// Held from before a frame is decoded until it has been paid for.
+    /// Held from before a frame is decoded until it has been paid for, or set aside.
     turn: tokio::sync::Mutex<()>,
+    /// Held by the one reply that may wait for the uplink's ration.
+    seat: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl NodeShare {
+    fn must_wait(&self, messages: &[Up]) -> bool {
+        let [Up::Reply(reply)] = messages else { return false };
+        self.limit.lock().must_wait_for_uplink(&reply.hits, Instant::now())
+    }
+
+    /// If this leaves the node in debt, it is paused after its next frame.
+    async fn admit_later(&self, _seat: OwnedMutexGuard<()>, bytes: usize, messages: &mut [Up]) {
+        for _ in 0..UPLINK_TRIES {
+            tokio::time::sleep(UPLINK_PAUSE).await;
+            if !self.must_wait(messages) {
+                break;
+            }
+        }
+        self.limit.lock().admit_frame(bytes, messages, Instant::now());
+    }
 }
 
 impl LabLinks {
@@ -66,6 +90,7 @@ impl LabLinks {
             Arc::new(NodeShare {
                 limit: InboundLimit::new(self.uplink.clone(), now).into(),
                 turn: ().into(),
+                seat: Arc::default(),
             })
         };
         let share =
@@ -95,10 +120,14 @@ impl LabLinks {
         child: ChildId,
         mut receiver: FrameReceiver,
         sender: &FrameSender,
-        share: &NodeShare,
+        share: &Arc<NodeShare>,
     ) -> anyhow::Result<()> {
         let mut joiner = pieces::Joiner::default();
+        // A reply that waits ends with its link.
+        let mut aside = JoinSet::new();
         while let Some(received) = receiver.next_or_part().await? {
+            // The lab itself lets other frames overtake one that it sends in pieces.
+            let may_wait = matches!(&received, Received::Frame(frame) if pieces::is_piece(frame));
             let whole = match received {
                 Received::Frame(piece) if pieces::is_piece(&piece) => {
                     sender.send_or_close(Bytes::from_static(pieces::TAKEN));
@@ -116,7 +145,8 @@ impl LabLinks {
                 turn = share.turn.lock() => turn,
                 () = sender.closed() => break,
             };
-            if let Some(wait) = self.take_in(frame, child, share).await? {
+            let aside = may_wait.then_some(&mut aside);
+            if let Some(wait) = self.take_in(frame, child, share, aside).await? {
                 self.driver.note_offence(lab, Offence::Flooding);
                 tokio::time::sleep(wait).await;
             }
@@ -129,7 +159,8 @@ impl LabLinks {
         &self,
         frame: Bytes,
         child: ChildId,
-        share: &NodeShare,
+        share: &Arc<NodeShare>,
+        aside: Option<&mut JoinSet<()>>,
     ) -> anyhow::Result<Option<Duration>> {
         let frame_bytes = frame.len();
         if let Some(notice) = notice_frame::decode(&frame) {
@@ -140,6 +171,18 @@ impl LabLinks {
             true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
             false => decode(&frame),
         };
+        if let Some(aside) = aside
+            && messages.as_ref().is_ok_and(|messages| share.must_wait(messages))
+            && let Ok(seat) = share.seat.clone().try_lock_owned()
+        {
+            while aside.try_join_next().is_some() {}
+            let (driver, share, mut messages) = (self.driver.clone(), share.clone(), messages?);
+            aside.spawn(async move {
+                share.admit_later(seat, frame_bytes, &mut messages).await;
+                driver.hear_child(child, messages);
+            });
+            return Ok(None);
+        }
         // A frame that cannot be read is charged for too.
         let readable = messages.as_deref_mut().unwrap_or_default();
         let wait = share.limit.lock().admit_frame(frame_bytes, readable, Instant::now());

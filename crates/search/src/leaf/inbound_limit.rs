@@ -9,6 +9,7 @@
 //! would fill the links that all labs share, and a pause afterwards would come too late. So they
 //! are paid for in advance, out of smaller savings, and hits that the node cannot afford are dropped.
 //! All the leaf's labs together have such savings too, which are less than its uplink may queue.
+//! Honest labs can spend those on one batch, so a long reply may wait for them.
 
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -106,12 +107,30 @@ impl InboundLimit {
             && price_of_long_texts(hits) <= Some(MAX_SAVINGS_FOR_LONG_TEXTS)
     }
 
+    /// Whether the node can afford the long texts of these hits, and the leaf's labs together cannot yet.
+    pub fn must_wait_for_uplink(&self, hits: &Hits, now: Instant) -> bool {
+        let Some(price) = price_of_long_texts(hits) else { return false };
+        let shared = *self.uplink.0.lock().expect("nothing panics with it");
+        let (own, of_all) = self.full_again_after(price, shared, now);
+        (own..of_all).contains(&(now + MAX_SAVINGS_FOR_LONG_TEXTS))
+    }
+
+    /// When the node's savings for long texts would be full again, and when the shared ones.
+    fn full_again_after(
+        &self,
+        price: Duration,
+        shared: Option<Instant>,
+        now: Instant,
+    ) -> (Instant, Instant) {
+        let of_all = shared.map_or(now, |full_at| full_at.max(now)) + price / RATIONS_OF_A_LEAF;
+        (self.long_texts_full_at.max(now) + price, of_all)
+    }
+
     /// Returns false, and charges nothing, if too little is left.
     fn pay_for_long_texts(&mut self, hits: &Hits, now: Instant) -> bool {
         let Some(price) = price_of_long_texts(hits) else { return true };
         let mut shared = self.uplink.0.lock().expect("nothing panics with it");
-        let own = self.long_texts_full_at.max(now) + price;
-        let of_all = shared.map_or(now, |full_at| full_at.max(now)) + price / RATIONS_OF_A_LEAF;
+        let (own, of_all) = self.full_again_after(price, *shared, now);
         let is_affordable = own.max(of_all) <= now + MAX_SAVINGS_FOR_LONG_TEXTS;
         if is_affordable {
             (self.long_texts_full_at, *shared) = (own, Some(of_all));
