@@ -85,5 +85,6 @@ A 413 would have made clients of 0.3.0 split too, but a refusal must be 429 or 5
 
 The tests are `long_answer_is_cut_on_a_slow_link.py`, the last two in `gateway/deadline.rs`, and `a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits` in `client/tests/failover.rs`.
 The older test of round trips had 4,000 hits in 600 KB, which is now refused. It has the same bytes in 2,000 hits.
+That was a mistake, which hid [X20](X20-slow-lab-gets-a-large-batch-refused.md). Since its fix, the test is as it was, and every batch counts on 10 Mbit/s.
 
 The cost falls only on answers beyond the room. A fast link's long answer is refused too, and the refused batch has spent its budget. A gateway's first default batch with long USIs can be refused if a lab stalls.

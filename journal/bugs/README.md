@@ -580,6 +580,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
 | X8, X11 | [A small upload took a lab past its memory, or filled its disk](X8-small-upload-exhausts-a-lab.md) |
 | K42, X10 | [Searches took a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
+| X20 | [One slow lab got a large batch refused at any deadline](X20-slow-lab-gets-a-large-batch-refused.md) |
+| X21 | [Honest labs were `overloaded`, since they share a ration of long texts](X21-honest-labs-exhaust-their-leafs-ration.md) |
 | X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | K38 | [Guessed thresholds gave away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
