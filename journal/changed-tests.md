@@ -688,13 +688,13 @@ A tester who wrote none of a fix judged its changed tests, nearly all by reading
 | Test | Change | Verdict |
 |---|---|---|
 | `eras.rs`, `running_copies.rs` | A membership has a contact. A helper was split off | As strict |
-| The probe `withdrawing_a_rival_advises_erasing_the_other` | Removed, since its scene no longer arises | **Nothing as strict replaced it,** for it checked the command's wording |
+| The probe `withdrawing_a_rival_advises_erasing_the_other` | Removed, since its scene no longer arises | **Nothing as strict replaced it,** for it checked the command's wording. It has since been staged on a race's loser |
 | H12's control, and two scenes that publish a rival by hand | They follow the new rules | Accepted |
 | The simulation's checker | It no longer excuses doubles, but lets a replacement without a receipt be erased | Stricter on the first. **Too wide on the second** |
 | `unlisted_node.rs` | It no longer requires the node to catch up | It keeps its check of safety |
 | `cancel.rs`, `guessing.rs` | Smaller requests, and one researcher for three | Accepted. The second is K38's cost |
-| `long_texts.rs` | Five labs no longer share a ration | **The old one was right.** That was X21 |
-| A test in `gateway/deadline.rs` | 2,000 hits for 4,000 | **The old one was right.** That was X20 |
+| `long_texts.rs` | Five labs no longer share a ration | **The old one was right.** That was X21. They share one again, but may wait, which nobody else has read |
+| A test in `gateway/deadline.rs` | 2,000 hits for 4,000 | **The old one was right.** That was X20. It is restored, and its neighbour follows the new rate, which nobody else has read |
 | The odd file e9, and the readings of revision 4 | e9 had pinned R17 | Accepted |
 | `a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part` | Replaced, since it required G16 | Accepted. No test now reaches B4's private copy |
 | `old_mesh_is_upgraded` | It knows the added field `context_version` | Accepted |
