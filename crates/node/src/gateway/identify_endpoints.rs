@@ -38,7 +38,7 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
         caller.size.items = caller.size.items.div_ceil(2);
         let mut search = answer::to_api(&answer, ids, view);
         let work = identify::assess_one_by_one(&prepared, &mut search, &options);
-        let end = deadline.last_start(caller.size, 0);
+        let end = deadline.last_start(0);
         let assessments = collect_by(end, &gateway.shares, &caller.researcher, work).await?;
         caller.reply_by(deadline, to_json(&IdentifyAnswer { search, assessments }))
     });
