@@ -687,7 +687,7 @@ A tester who wrote none of a fix judged its changed tests, nearly all by reading
 
 | Test | Change | Verdict |
 |---|---|---|
-| `eras.rs`, `running_copies.rs` | A membership has a contact. A helper was split off | As strict |
+| `eras.rs`, `running_copies.rs` | A membership has a contact. A function was split off | As strict |
 | The probe `withdrawing_a_rival_advises_erasing_the_other` | Removed, since its scene no longer arises | **Nothing as strict replaced it,** for it checked the command's wording. It has since been staged on a race's loser |
 | H12's control, and two scenes that publish a rival by hand | They follow the new rules | Accepted |
 | The simulation's checker | It no longer excuses doubles, but lets a replacement without a receipt be erased | Stricter on the first. **Too wide on the second** |
@@ -700,3 +700,7 @@ A tester who wrote none of a fix judged its changed tests, nearly all by reading
 | `old_mesh_is_upgraded` | It knows the added field `context_version` | Accepted |
 | `test_web_help.py` | Its waits of 1 to 3 s are the suite's 60 s | Accepted. It no longer checks promptness |
 | The fixtures of q-values, and an assertion each for Y10 and K31 | They had relied on those bugs | Accepted |
+| The checker's excuse for a receipt that no disk has | Such a replacement may lose to its rival | Justified, but **not as strict**, since it needs no rival |
+| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It knows that the bars follow the state. It had failed on a random case | Accepted. No test sends bars through a real snapshot |
+| `mztab_names_a_spectrum_as_the_format_of_its_run_does` | Its second spectrum is no copy (I13) | Accepted |
+| The last test in `checkpoint.rs` | Its earlier hit is only a rival | Nobody else has read it |

@@ -4,7 +4,7 @@ These runs compare version 0.3.0 (124c1e1f) with 568d3f81. Each ran three times,
 No run came before them, and none was left out. [cost-of-fixes.md](cost-of-fixes.md) has the cost of earlier fixes.
 
 **No large cost showed, but these runs cannot rule out one of 14% in CPU and 40 ms in the 99th percentile.** The host was busy in two runs of the new code, and in none of the old.
-[A second sitting](#a-second-sitting-at-e03431c2), with later fixes, found slower withdrawals.
+[A second sitting](#a-second-sitting-at-e03431c2), with later fixes, found slower withdrawals. [A third](#at-85bbae5b) found searches 10% slower.
 
 ```sh
 cargo build --locked --profile quick -p spectramesh    # at each commit, so without link-time optimisation
@@ -116,3 +116,51 @@ Every run of `identify` found 19,749 spectra and 17,922 peptides.
 - **The median CPU time went from 997 to 980 s,** with overlapping ranges. That speaks against the 14% above but does not rule it out, since this time includes filling and starting the meshes.
 
 Three runs prove little, and the host again took more from two runs of the new code. What the first sitting left out is still unmeasured, and so are the fixes after e03431c2.
+
+## At 85bbae5b
+
+These runs compare 0.3.0 (124c1e1f) with 85bbae5b, on a fresh and otherwise idle virtual machine of 32 cores (AMD EPYC, family 25, model 1).
+Each ran three times, by turns and with 0.3.0 first. No run came before them, and none was left out.
+
+**Searches got slower. By the medians, the median wait rose by 55 ms (10%), the p99 by 45 ms (6%) and the nodes' CPU by 13%.** On all three, every new run was worse than every old one.
+The share of good batches and the time of a deposit showed no change.
+
+```sh
+cargo build --locked --profile quick -p spectramesh    # at each commit, so without link-time optimisation
+
+# One run, with that commit's binary for both the nodes and the load.
+ulimit -n 20000
+BENCH="target/quick/spectramesh bench mesh --labs 200 --spectra-per-lab 100000 --seed 40109 --json"
+$BENCH --batches-per-s 250 --seconds 30
+$BENCH --find-max --batches-per-s 450 --step-seconds 6 --seconds 10 --check 300    # we stopped it after 89 to 97 s
+```
+
+At 250 batches a second, in the order of the runs:
+
+| Code | Good | Median wait | p99 | Cores used by nodes | Messages a second | Median deposit | CPU taken by the host |
+|---|---|---|---|---|---|---|---|
+| 124c1e1f | 100% | 531 ms | 795 ms | 12.8 | 28,680 | 991 ms | 0.3% |
+| 85bbae5b | 100% | 587 ms | 851 ms | 13.6 | 31,224 | 975 ms | under 0.1% |
+| 124c1e1f | 99.99% | 531 ms | 772 ms | 11.6 | 28,763 | 973 ms | under 0.1% |
+| 85bbae5b | 99.99% | 586 ms | 830 ms | 13.8 | 31,396 | 1,031 ms | under 0.1% |
+| 124c1e1f | 99.99% | 532 ms | 785 ms | 12.1 | 28,772 | 1,032 ms | under 0.1% |
+| 85bbae5b | 100% | 584 ms | 819 ms | 13.1 | 31,391 | 976 ms | under 0.1% |
+
+Each run offered 7,500 batches, refused none, had all 118 deposits acknowledged, and had no wrong answer among the 1,000 spectra checked. The simulator never lagged. Each 99.99% is one batch that lacked a healthy lab.
+
+The host was quiet this time, so it is an unlikely cause. The new code also sent 9% more messages and 6% more bytes. Most of the added CPU was at the labs (15% more) and the leaves (16% more). We did not trace which commit did this. The fix of K38 is our first suspect, since each researcher's first batches now go without a guess.
+
+**The peak rate may be about 7% lower, but no search for it finished in the time we gave it.** These are all the steps that ended, as batches a second and the share that was good. A step lasts up to 6 s and needs 99%. The highest that reached it is in bold.
+
+| Code | Steps, in their order |
+|---|---|
+| 124c1e1f | 450 (99.89%), 614.6 (50.00%), 525.9 (97.25%), **486.5** (99.86%) |
+| 85bbae5b | 450 (99.85%), 564.9 (92.13%), 504.2 (92.62%), **476.3** (99.41%) |
+| 124c1e1f | 450 (99.93%), 608.1 (48.65%), **523.1** (99.46%), 564 (46.15%); then 523.1 failed its proof of 10 s (92.80%) |
+| 85bbae5b | 450 (99.81%), 562.5 (85.38%), 503.1 (95.98%), **475.8** (99.89%) |
+| 124c1e1f | 450 (99.96%), 637.8 (53.01%), 535.7 (62.50%), 491 (99.90%), **512.9** (99.55%) |
+| 85bbae5b | 450 (99.70%), 568 (74.02%), **505.6** (99.77%), 535.9 (94.73%) |
+
+The medians are 513 and 476. But the ranges overlap, the search resolves only 8%, and such short steps flatter both, so neither is a proved peak. At 450, every new run had a slightly lower share of good batches than every old one.
+
+Three runs prove little, and 30 s miss rare pauses. Withdrawals, large deposits, restarts and `identify` were not timed again.

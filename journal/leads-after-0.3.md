@@ -72,3 +72,17 @@ None of these has been staged.
 - A lab's clock that leaps ahead during a withdrawal may make the watcher hold new runs until that date.
 - K36's fix weakens the probes `replacement_joins_as_a_second_lone_node` and `replace_with_a_wrong_name_adds_a_node`.
 - In one of the first upgrades from 0.3.0 under load, on very busy cores, a lab of three was `behind` for about ten seconds. It was not traced.
+
+## From the testers of parts 4 to 8
+
+Each was seen at most once, or only read.
+
+- A backup of the directory whose last 512 bytes are zeroed is restored in silence, and lacks several entries.
+- A node that dies for good between putting back over 128 records and confirming may leave them published without their withdrawals.
+- After a moved gateway's old machine is killed, a removal names only the name that both share. Revoking that name shuts the live one out too.
+- If a lab's first node is revoked, `policy block` exits with 1 and tries no other node.
+- Restoring a lab's whole folder together with the directory undoes a block.
+- A lost run that was sent again with `--disease`, refused, and then accepted had no context.
+- `--fixed-modification SILAC@K` still gives methionine's label. Decoys written as `['DECOY_P1']` are saved.
+- `variants.tsv` has no coverage, and the TSV of a search with `--after` does not say that deposits were skipped.
+- Nobody has tried over 65,536 retirements, a restored clone of a lab beside the original, or a power cut that undoes a rename.

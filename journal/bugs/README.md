@@ -17,6 +17,14 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
 | L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
+| S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
+| S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
+| O20 | [A node that was paused while all replicas moved does not find them](O20-paused-node-loses-the-moved-replicas.md) |
+| O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
+| O22 | [A lab whose `log/` alone takes no writes is called well](O22-trial-write-misses-the-disk-of-the-log.md) |
+| O23 | [`admin found` keeps a key that 0.3.0 wrote over](O23-found-keeps-a-key-that-0-3-0-overwrote.md) |
+| O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
+| O25 | [A restored registrar tells restored replicas their old addresses](O25-restored-registrar-tells-old-addresses.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
