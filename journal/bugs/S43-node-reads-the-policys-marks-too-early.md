@@ -19,3 +19,7 @@ A node gives all back before it confirms the lab, and one that starts reads the 
 ## Tests
 
 The simulation's `a_node_that_starts_during_a_restore_learns_that_it_lacks_a_block` fails without the fix. The probe is `node_reads_the_policys_marks_too_early`.
+
+## What the fix broke
+
+A pass could now fail because its era had ended, and curators got 403 for that, where a retry helps. The short promise check found it. It is 503 now.

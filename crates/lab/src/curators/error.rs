@@ -149,7 +149,7 @@ impl From<Refusal> for Problem {
             Refusal::Directory(error)
             | Refusal::NotRecorded(error)
             | Refusal::NotChecked(error)
-                if !error.is_transient() =>
+                if !error.is_transient() && *error != directory::DirectoryError::NewEra =>
             {
                 StatusCode::FORBIDDEN
             }
