@@ -121,7 +121,7 @@ def run(options):
     try:
         os.sched_setaffinity(0, cores[split:] or cores)
         mesh.arrange(options.tls)
-        mesh.layout["has_contexts"] = mesh.layout["has_runs"] = not options.short
+        mesh.layout["has_contexts"] = mesh.layout["has_runs"] = options.records or not options.short
         mesh.layout["is_upgraded"] = bool(options.upgrade)
         mesh.layout["has_made_up_level"] = bool(options.upgrade) and not options.upgrade_from
         mesh.layout["has_drills"] = options.drills
@@ -196,6 +196,7 @@ def main():
     parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="BINARY", help="as --upgrade, but from that release to this build")
     parser.add_argument("--mixed", type=os.path.abspath, metavar="BINARY", help="half of each role's nodes run that binary throughout, and the level stays")
     parser.add_argument("--mishaps", action="store_true", help="with --upgrade: machines are down, cut off or restored around the rise of the level")
+    parser.add_argument("--records", action="store_true", help="with --upgrade: contexts and whole runs, and sealed deposits are corrected, replaced and withdrawn")
     parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1, 3 and 4")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
     parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
@@ -225,10 +226,13 @@ def main():
         parser.error("--upgrade mixes the versions by itself")
     if options.mishaps and not options.upgrade:
         parser.error("--mishaps needs --upgrade")
+    if options.records and (options.mishaps or not options.upgrade):
+        parser.error("--records needs --upgrade or --upgrade-from, without --mishaps")
     if options.drills is None:
         options.drills = options.short or options.part in DRILLED_PARTS
     if options.upgrade:
-        options.short, options.only, options.share = True, ["upgrade_mishaps" if options.mishaps else "upgrade"], options.share or [0.7]
+        episode = "upgrade_mishaps" if options.mishaps else "upgrade_records" if options.records else "upgrade"
+        options.short, options.only, options.share = True, [episode], options.share or [0.7]
     if options.short:
         options.only, options.rate = options.only or SHORT, options.rate or SHORT_RATE
     options.seconds = options.seconds or (0 if options.part or options.only else 300)

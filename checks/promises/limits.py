@@ -4,14 +4,14 @@ import time
 
 from . import data
 from .history import FRESH
-from .volumes import Volumes
+from .old_records import OldRecords
 from .wire import call
 
 LIMITED = ["full_memory", "expiry"]
 DAY = 86400
 
 
-class Limits(Volumes):
+class Limits(OldRecords):
     def limit_memory(self, name, size):
         """As `ulimit -m` does. The kernel ignores it, so the node alone must obey."""
         self.mesh.touch(name, lambda pid: resource.prlimit(pid, resource.RLIMIT_RSS, (size, resource.RLIM_INFINITY)))

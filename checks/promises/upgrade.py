@@ -66,19 +66,21 @@ class Upgrade(Scenes):
             raise RuntimeError(f"the versions are not mixed: {levels}")
         self.record.note("mixed", nodes=newer)
 
-    def upgrade(self):
+    def upgrade(self, meanwhile=lambda: None):
+        """`meanwhile` is called when half of the nodes are new, when some have gone back, and when the level has risen."""
         self.mesh.command("admin", "raise-level")
         self.level, self.format = self.releases()["level"], max(self.formats().values())
         self.old_lab, mixed_lab = self.labs_of(1)[0], self.labs_of(2)[0]
         self.left_old = [self.labs[self.old_lab][0], self.labs[mixed_lab][0]]
         began = time.time()
-        self.roll()
-        self.take_back()
+        self.roll(meanwhile)
+        self.take_back(meanwhile)
         for name in self.mesh.nodes:
             self.back_up(name)
         backup = self.back_up_directory(self.rng)
         self.raise_level()
         self.use_new_level()
+        meanwhile()
         time.sleep(8)
         self.record.note("upgrade", start=began, end=time.time())
         self.record.note("laggards", nodes=self.left_old)
@@ -86,22 +88,24 @@ class Upgrade(Scenes):
         self.start_too_old()
         self.restore_lower_level(backup)
 
-    def roll(self):
+    def roll(self, meanwhile):
         """In an order that gives every kind of link an old end and a new one, both ways round."""
         rounds = [[nodes[turn] for nodes in self.labs.values() if turn < len(nodes) and nodes[turn] not in self.left_old] for turn in range(3)]
         self.switch([self.replicas[0], self.gateways[0], *self.aggregators[::2], *rounds[0]], self.next_binary)
+        meanwhile()
         refusal = self.new_command("admin", "raise-level")
         named = set(re.findall(r"(?m)^  (?:directory|gateway|aggregator) (\S+) runs", refusal.stderr))
         old = {*self.gateways[1:], *self.aggregators[1::2], *(self.mesh.setting(name, "listen")[0] for name in self.replicas[1:])}
         self.expect(refusal.returncode == 1 and named == old and f"  {self.old_lab} runs" in refusal.stderr, "UPG-3", f"{old} are old: {refusal}")
         self.switch([*self.replicas[1:], *rounds[1], *self.aggregators[1::2], *self.gateways[1:], *rounds[2]], self.next_binary)
 
-    def take_back(self):
+    def take_back(self, meanwhile):
         """Nothing new has been logged or written yet, so one node of each role goes back, and forward again."""
         self.announce(lambda said: said.returncode == 1 and f"needs level {self.level + 1}" in said.stderr, "UPG-2", "before the level rose", "early")
         self.expect(set((formats := self.formats()).values()) == {self.format}, "UPG-2", f"formats before the level rose: {formats}")
         self.one_of_each_role = [self.leader(), self.gateways[0], self.aggregators[-1], self.labs[self.labs_of(3)[0]][0]]
         self.switch(self.one_of_each_role, self.mesh.binary)
+        meanwhile()
         self.switch(self.one_of_each_role, self.next_binary)
         with self.holding([absent := self.aggregators[0]]), self.down([absent], "term"):
             refusal = self.new_command("admin", "raise-level")

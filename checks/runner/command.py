@@ -85,6 +85,7 @@ def check_jobs(extent: str | None) -> Iterator[Job]:
             yield check_job(f"check-part-{part}-seed-{seed}", ["--part", str(part), "--seed", str(seed), *flags])
         release = str(earlier.binaries({LAST_RELEASE}, TARGET / "earlier").get(LAST_RELEASE, LAST_RELEASE))
         yield check_job("check-upgrade", ["--upgrade-from", release])
+        yield check_job("check-upgrade-records", ["--upgrade-from", release, "--records"])
         yield check_job("check-upgrade-mishaps", ["--upgrade-from", release, "--mishaps", "--rate", "30"])
 
 

@@ -1,0 +1,65 @@
+"""The episode `upgrade_records`: an upgrade during which curators change deposits whose records the old release has sealed."""
+import hashlib
+import time
+from itertools import count, islice
+
+from . import data
+from .contexts import VALUES, context_of
+from .curators import Worker
+from .volumes import Volumes
+
+ROUNDS, EACH_ROUND = 4, 4  # Each node changes so many deposits, three times during the upgrade and once after it.
+REVISION = 3  # Of the readers of 0.3.0.
+
+
+def converted(name: str) -> dict:
+    """The options of a client that converts a run. The lab knows every reading of the run by its sources."""
+    return {"sources": hashlib.sha256(name.encode()).hexdigest(), "revision": REVISION}
+
+
+class OldRecords(Volumes):
+    def upgrade_records(self) -> None:
+        """In the lab that stays old, in the one whose nodes stay mixed, and in the one whose node goes back."""
+        sealed = {lab: self.seal_runs(lab) for lab in (self.labs_of(nodes)[0] for nodes in (1, 2, 3))}
+
+        def change_some() -> None:
+            for lab, deposits in sealed.items():
+                for node in self.labs[lab]:
+                    self.spawn(self.change_sealed, lab, node, [deposits.pop() for _ in range(EACH_ROUND)])
+            self.join()
+
+        self.upgrade(meanwhile=change_some)
+        change_some()
+        self.compare_replicas()
+
+    def save(self, lab: str, node: str, name: str, options: dict) -> dict:
+        """The outcome of the try that got a receipt."""
+        outcome = self.wait(40, lambda: (tried := self.operator.send(lab, node, name, "new", **options))["status"] not in (None, 503) and tried)
+        if not outcome or outcome["status"] not in (200, 201):
+            raise RuntimeError(f"{node} did not take {name}: {outcome}")
+        return outcome
+
+    def seal_runs(self, lab: str) -> list[tuple[str, dict]]:
+        """Each will get a context with its replacement. Without one, 0.3.0 keeps the old context, and later releases clear it."""
+        candidates = (f"{self.shared.seed}.{lab}.run.{nth}.bulk9" for nth in count())
+        names = islice((name for name in candidates if context_of(data.reread(name))), ROUNDS * EACH_ROUND * len(self.labs[lab]))
+        runs = [(name, self.save(lab, self.labs[lab][0], name, converted(name))["body"]) for name in names]
+        self.fill_a_volume(lab)
+        return runs
+
+    def change_sealed(self, lab: str, node: str, deposits: list[tuple[str, dict]]) -> None:
+        """All four are corrected. The first stays, the second is withdrawn, and the others are replaced. The last replacement is withdrawn too."""
+        curator = Worker(self.mesh.layout, self.record, self.shared, self.shared.seed, lab, 3)
+        for name, receipt in deposits:
+            curator.correction(node, name, receipt, next(filter(None, (context_of(name, version) for version in count(1)))))
+        replacements = [self.replace(lab, node, *deposit) for deposit in deposits[2:]]
+        for deposit in (deposits[1], replacements[-1]):
+            if not self.wait(40, lambda deposit=deposit: curator.withdrawal(lab, node, *deposit)["status"] in (200, 204)):
+                raise RuntimeError(f"{deposit[0]} could not be withdrawn at {node}")
+
+    def replace(self, lab: str, node: str, name: str, old: dict) -> tuple[str, dict]:
+        """The rules see a deposit and a withdrawal, which one receipt confirms."""
+        began, uninherited = time.time(), dict.fromkeys([*VALUES, "dataset"], "")
+        outcome = self.save(lab, node, data.reread(name), {**converted(name), **uninherited, "replace": old["deposit"]})
+        self.record.note("withdrawal", name=name, number=old["deposit"], digest=old["digest"], why="withdraw", **{**outcome, "status": 200, "began": began})
+        return data.reread(name), outcome["body"]
