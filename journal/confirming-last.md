@@ -33,7 +33,7 @@ A node that starts reads the marks twice. After a restore, lost records may be s
 ## What it leaves
 
 - A node of 0.3.0 still confirms first, if it is the one that confirms.
-- A lab is confirmed without what the directory refuses for good: marks at level 15, and contexts beyond its limit on changed records. Otherwise it could never be confirmed.
+- A lab is confirmed without what the directory refuses for good: marks in a mesh that has never left level 15, and contexts beyond its limit on changed records. Otherwise it could never be confirmed.
 
 ## What went wrong on the way
 

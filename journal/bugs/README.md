@@ -17,7 +17,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
 | S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
-| S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | O20 | [A node that was paused while all replicas moved does not find them](O20-paused-node-loses-the-moved-replicas.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | O22 | [A lab whose `log/` alone takes no writes is called well](O22-trial-write-misses-the-disk-of-the-log.md) |
@@ -708,6 +707,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S43 | [A node that starts during a restore of the directory forgets a confirmed block](S43-node-reads-the-policys-marks-too-early.md) |
 | S44 | [A node that starts during a restore of the directory answers by a context that was corrected](S44-node-reads-the-contexts-too-early.md) |
 | S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
+| S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | P50 | [A lab that moved to a new machine lost every context](P50-new-machine-loses-every-context.md) |

@@ -1,15 +1,24 @@
 # S51: After a restore of a backup of level 15, a node can forget a block
 
-An independent tester of the fixes of restores found it. It is a gap in [the fix of S43](S43-node-reads-the-policys-marks-too-early.md). It is open.
+An independent tester of the fixes of restores found it. It was a gap in [the fix of S43](S43-node-reads-the-policys-marks-too-early.md).
 
-## How it shows
+## How it showed
 
-The directory and one node of two go back to level 15. That node is cut off from its peer, and gives a blocked researcher hits, although the level is 16 again.
+The directory and one node of two went back to level 15. That node was cut off from its peer, and gave a blocked researcher hits, although the level was 16 again.
 
 ## Cause
 
-By reading, the peer offers its marks before the level is back. Their refusal counts as done, so the lab is confirmed without them.
+The peer offered its marks before its check-in had given the level back. Their refusal counted as done, so the lab was confirmed without them.
+
+## Fix
+
+A node whose marks are declined gives back the level that it holds, and offers them again (`directory/client/bars.rs`). Only a second refusal counts.
+Merely waiting for the level would have kept every lab out of a directory that began again on empty disks, since that takes nothing back.
 
 ## Tests
 
-The probe `backup_of_level_15_unblocks_at_a_starting_node` is expected to fail, and its control to pass.
+The quick test is `a_backup_from_before_the_level_declines_no_bars_of_a_lab_that_knows_it`, and the probe is `backup_of_level_15_unblocks_at_a_starting_node`.
+
+## Cost
+
+After such a restore, a node may make two more calls before it confirms its lab.

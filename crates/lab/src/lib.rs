@@ -84,7 +84,15 @@ pub async fn run(
     let access =
         AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
-    let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
+    let driver = Driver::start(
+        id,
+        boot,
+        storage.clone(),
+        directory.clone(),
+        revocations.clone(),
+        peers,
+        access.clone(),
+    );
     let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {
         let own = endpoint.identity().clone();

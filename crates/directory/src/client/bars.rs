@@ -3,7 +3,7 @@
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::{LabChange, MAX_BARS_AT_ONCE};
-use crate::{DirectoryError, Era};
+use crate::{DirectoryError, Era, HeldRevocations};
 
 impl Request {
     /// Whether a replica of 0.3.0 could not read it.
@@ -22,6 +22,23 @@ impl DirectoryClient {
             };
         }
         Ok(true)
+    }
+
+    /// Likewise, but a directory that has only lost its level in a restore is first given that back.
+    pub async fn bar_at_known_level(
+        &self,
+        digests: &[[u8; 32]],
+        held: &HeldRevocations,
+    ) -> Result<bool, DirectoryError> {
+        let (is_kept, levels) = (self.bar(digests).await?, held.levels());
+        if is_kept || levels.is_empty() {
+            return Ok(is_kept);
+        }
+        match self.give_back(&levels).await {
+            Err(DirectoryError::Invalid(_)) => Ok(false),
+            Err(error) => Err(error),
+            Ok(()) => self.bar(digests).await,
+        }
     }
 
     /// All of the certificate's lab, with the era in which the directory has them.

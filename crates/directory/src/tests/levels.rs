@@ -96,3 +96,18 @@ async fn a_gateway_that_is_too_old_hears_so_and_reads_nothing() {
     assert!(refusal.to_string().contains("too old"), "{refusal}");
     persist(|| of_new.changes_since(Cursor::default())).await;
 }
+
+#[tokio::test]
+async fn a_backup_from_before_the_level_declines_no_bars_of_a_lab_that_knows_it() {
+    let mut cluster = Cluster::of_levels(OLD, vec![NEW], 1000).await;
+    let (admin, lab, backup) = (cluster.admin(), cluster.lab(0), cluster.copy_disk(0));
+    let (folder, node) = (tempfile::tempdir().unwrap(), cluster.endpoint(&lab_identity(0)));
+    let held = HeldRevocations::open(folder.path(), &node, &[]).unwrap();
+    assert!(!persist(|| lab.bar_at_known_level(&[[1; 32]], &held)).await);
+    persist(|| admin.raise_level(NEW)).await;
+    held.merge(&persist(|| admin.changes_since(Cursor::default())).await.revocations);
+
+    cluster.restart(&[(0, Some(&backup))]).await;
+    assert!(persist(|| lab.bar_at_known_level(&[[1; 32]], &held)).await);
+    assert_eq!(persist(|| lab.bars()).await.1, [[1; 32]]);
+}
