@@ -2,6 +2,7 @@
 
 use api::{Problem, Question};
 use axum::http::StatusCode;
+use directory::DirectoryError;
 
 use crate::machine::Refusal;
 use crate::storage::disk_watch::DiskHangs;
@@ -149,12 +150,31 @@ impl From<Refusal> for Problem {
             Refusal::Directory(error)
             | Refusal::NotRecorded(error)
             | Refusal::NotChecked(error)
-                if !error.is_transient() && *error != directory::DirectoryError::NewEra =>
+                if !passes(error) =>
             {
                 StatusCode::FORBIDDEN
             }
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Problem::new(status, refusal.to_string())
+    }
+}
+
+/// A lab checks its records at a directory that has restarted, and joins one that has forgotten it.
+fn passes(error: &DirectoryError) -> bool {
+    error.is_transient() || matches!(error, DirectoryError::NewEra | DirectoryError::NotAMember)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_of_the_directory_that_the_lab_mends_is_worth_a_retry() {
+        for refusal in [Refusal::Directory, Refusal::NotRecorded, Refusal::NotChecked] {
+            assert!(Problem::from(refusal(DirectoryError::NewEra)).is_transient());
+            assert!(Problem::from(refusal(DirectoryError::NotAMember)).is_transient());
+            assert!(!Problem::from(refusal(DirectoryError::Revoked)).is_transient());
+        }
     }
 }
