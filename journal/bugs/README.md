@@ -9,6 +9,16 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
+| G32 | [An answer covers a lab, and has neither reading of a run that is being replaced](G32-answer-has-neither-reading.md) |
+| G30 | [A refused replacement gives its context to the one that won](G30-refused-replacement-gives-its-context-away.md) |
+| G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
+| U70 | [The decoys of an mzTab are deposited if their column has the scope of a run](U70-mztab-decoys-of-a-run-are-saved.md) |
+| U71 | [An SDRF row with a blank data file is dropped in silence, so a pool with a patient is published as healthy](U71-sdrf-drops-a-row-without-a-file.md) |
+| U73 | [--column is ignored in silence for pepXML and mzIdentML, so matches that fail the named q-value are deposited](U73-column-is-ignored-for-xml.md) |
+| U74 | [A table whose ranks count from 0 has its second-ranked matches deposited](U74-ranks-from-zero-let-second-matches-pass.md) |
+| U72 | [A PIN's matches are dropped in silence if their SpecIds are titles that end in three numbers](U72-pin-takes-a-titles-number-for-a-rank.md) |
+| P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
+| P60 | [The backup that the upgrade's last step asks for knows no keepers, if it is made at once](P60-backup-right-after-raise-level-knows-no-keepers.md) |
 | Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |

@@ -1,0 +1,22 @@
+# G30: A refused replacement gives its context to the one that won
+
+An independent tester of the core found it. It is open, and no fix has been tried.
+
+**Promises.** SAVE-2 ("After a 400 or 409 nothing is kept"), CTX-2, and so CTX-1. `context.md`: a replacement "keeps the old context, unless you give another".
+
+**How it shows.** No fault. Two replacements of deposit N go to two nodes of a lab at once: A with `tissue=liver`, B with `tissue=lung`.
+A gets 201. B gets 409, "nothing was deposited". A's deposit then has `tissue=lung` for good, and `where tissue=lung` finds its spectra.
+A's receipt shows the wrong context, and warns that the new deposit "has another context already". If A gave no context, it gets B's in place of the old deposit's.
+
+**How often.** The probe: 36 of 60 races with three nodes, 23 of 60 with two, 0 of 60 with one. `control` (one after the other): 0 of 60.
+The recorder met it by chance in most runs, also without faults.
+
+**Cause** (from reading). `crates/lab/src/machine/inheritance.rs:46`: an unpublished replacement inherits the highest version of `line_from(old)`.
+That has every numbered replacement of `old`, so also the rival that is outrun and not yet withdrawn. If the loser wrote its context later, it wins,
+also over a context that the winner gave itself (`ContextChange::enter` marks that as `Inherits` too).
+
+**0.3.0.** The probe passes there (0 of 60). It counts only races that end in 201 and 409.
+
+## Tests
+
+The probe `refused_replacement_gives_its_context_away` is expected to fail, and its control to pass.
