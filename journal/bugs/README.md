@@ -9,6 +9,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
+| G33 | [A `--replace` that waits for a node on an empty disk is refused](G33-replace-at-a-starting-node-is-refused.md) |
 | G32 | [An answer covers a lab, and has neither reading of a run that is being replaced](G32-answer-has-neither-reading.md) |
 | G30 | [A refused replacement gives its context to the one that won](G30-refused-replacement-gives-its-context-away.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
@@ -31,7 +32,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | O22 | [A lab whose `log/` alone takes no writes is called well](O22-trial-write-misses-the-disk-of-the-log.md) |
 | O23 | [`admin found` keeps a key that 0.3.0 wrote over](O23-found-keeps-a-key-that-0-3-0-overwrote.md) |
-| O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
 | O25 | [A restored registrar tells restored replicas their old addresses](O25-restored-registrar-tells-old-addresses.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
@@ -717,6 +717,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S43 | [A node that starts during a restore of the directory forgets a confirmed block](S43-node-reads-the-policys-marks-too-early.md) |
 | S44 | [A node that starts during a restore of the directory answers by a context that was corrected](S44-node-reads-the-contexts-too-early.md) |
 | S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
+| O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
+| S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
