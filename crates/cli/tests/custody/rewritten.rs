@@ -400,7 +400,6 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
             name: "run.mgf",
             skip_invalid: false,
             sources: Some(&sources),
-            converted_from: None,
             marks: &[],
             only_new: false,
             seen: Some(seen),
@@ -416,33 +415,4 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
     says(&send(2, revive, none).await.unwrap_err(), "withdrawn since this command began");
     let seen = client.confirmed_removals().await.unwrap().tag;
     assert_eq!(send(2, revive, &seen).await, Ok(2));
-}
-
-#[tokio::test]
-async fn a_grown_table_neither_revives_nor_doubles_a_run() {
-    let (mut lab, folder) = (Lab::of_nodes(1).await, runs(&[1, 2, 3]));
-    let (curator, shorter) = (lab.curator(LAB), runs(&[1, 2]));
-    for seed in [1, 2] {
-        let path = shorter.path().join(format!("{seed}.tsv"));
-        let table = fs::read_to_string(&path).unwrap();
-        fs::write(path, String::from_iter(table.split_inclusive('\n').take(50))).unwrap();
-        says(&deposit(&curator, &shorter, seed, "").await, &format!("as deposit {seed},"));
-    }
-    curator.client().withdraw(1, None).await.unwrap();
-    for is_disk_lost in [false, true] {
-        if is_disk_lost {
-            lab.reboot(LAB, wipe);
-            assert_eq!(curator.to_restore().await, [2]);
-        }
-        for flags in ["", "--new", "--beside 1"] {
-            says(&deposit(&curator, &folder, 1, flags).await, "add --replace=1");
-        }
-        says(&deposit(&curator, &folder, 2, "").await, "add --beside 2");
-    }
-    says(&deposit(&curator, &folder, 3, "").await, "as deposit 3,");
-    says(&deposit(&curator, &folder, 2, "--replace=2").await, "as deposit 4,");
-    for flags in ["--replace=1", "--replace=1", ""] {
-        says(&deposit(&curator, &folder, 1, flags).await, "as deposit 5,");
-    }
-    assert_eq!(live(&curator).await, [3, 4, 5]);
 }

@@ -115,7 +115,7 @@ async fn watch_never_brings_a_withdrawn_run_back() {
     crate::held_files::answer(&operator, "other.mgf renamed.mgf", "other.mgf").await;
     operator.await_text("watch.out", "other.mgf: saved at lab-0000 as deposit 3").await;
     operator.run(&format!(
-        "deposit new/renamed.mgf --identifications new/renamed.tsv --skip-ion-check --replace=2 {lab}"
+        "deposit new/renamed.mgf --identifications new/renamed.tsv --skip-ion-check {lab}"
     ));
 }
 
