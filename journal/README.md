@@ -158,3 +158,5 @@ In the order in which we would take them on.
 5. **The width of the tiers has a fixed price,** about 25 cores for 256 leaves and 128 regionals, whatever the load ([full-size-run.md](full-size-run.md)).
 
 The breaches of promises that are still open are in [bugs/](bugs).
+
+[The closing checks of 0.4.0](closing-checks-0.4.md) has the last runs.

@@ -13,3 +13,5 @@ A new file is compared only with those that have a number.
 ## Tests
 
 The probe `copy_of_an_unconfirmed_upload_doubles` is expected to fail, and its control to pass.
+
+A later fix passed this probe, [and was undone](../closing-checks-0.4.md).

@@ -17,3 +17,5 @@ We had the command send the file's own digest too, and the lab ask if that was w
 ## Tests
 
 The probe `flag_revives_a_withdrawn_file` is expected to fail, and its control to pass.
+
+A later fix passed this probe, [and was undone](../closing-checks-0.4.md).

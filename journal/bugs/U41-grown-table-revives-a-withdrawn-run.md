@@ -20,3 +20,5 @@ Noting the digest of every run's file as it is deposited would be exact. But the
 ## Tests
 
 The probe `grown_table_revives_a_withdrawn_run` is expected to fail, and its control to pass.
+
+A later fix passed this probe, [and was undone](../closing-checks-0.4.md).
