@@ -7,35 +7,47 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail};
 use net::{Endpoint, Level, Role};
 
 const FILE: &str = "level";
+/// A note has no checksum, since 0.3.0 must read it. Damage can turn it into another number.
+const NOTES: [&str; 2] = [FILE, "level.copy"];
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
-/// Fails, with the folder untouched, if a later release may have written in it.
+/// Fails, with the folder untouched, if a later release may have written in it. Such a release has
+/// written both notes before its level was in force.
 pub fn resume(data_dir: &Path, endpoint: &Endpoint) -> anyhow::Result<()> {
-    let (path, build) = (data_dir.join(FILE), endpoint.build());
-    let level = match std::fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Some(Level::FIRST),
+    let build = endpoint.build();
+    let mut levels = Vec::new();
+    for name in NOTES {
+        levels.extend(read_note(&data_dir.join(name))?);
+    }
+    // Without a note, each file still names its own format, and the directory names the level.
+    match (levels.iter().copied().filter(|level| build.supports(*level)).max(), levels.first()) {
+        (Some(level), _) => endpoint.level().put_in_force(level),
+        (None, Some(level)) => bail!(
+            "{} says that this node has run at level {level}, and release {build} is too old for \
+             that. Nothing was changed. Start the node with a later release",
+            data_dir.join(FILE).display()
+        ),
+        (None, None) => {}
+    }
+    Ok(())
+}
+
+fn read_note(path: &Path) -> anyhow::Result<Option<u16>> {
+    let level = match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         Err(error) if error.kind() == ErrorKind::InvalidData => None,
         text => {
             text.with_context(|| format!("cannot read {}", path.display()))?.trim().parse().ok()
         }
     };
-    let Some(level) = level else {
-        // Each file still names its own format, and the directory names the level.
+    if level.is_none() {
         tracing::warn!("ignoring the node's damaged note of its level");
-        return Ok(());
-    };
-    ensure!(
-        build.supports(level),
-        "{} says that this node has run at level {level}, and release {build} is too old for that. \
-         Nothing was changed. Start the node with a later release",
-        path.display()
-    );
-    endpoint.level().put_in_force(level);
-    Ok(())
+    }
+    Ok(level)
 }
 
 /// Puts each level in force that the node hears of and supports. Never returns.
@@ -43,12 +55,14 @@ pub(crate) async fn follow(data_dir: PathBuf, endpoint: Endpoint) {
     let (level, newest) = (endpoint.level(), endpoint.build().versions.newest);
     loop {
         let heard = level.heard();
-        let (next, path) = (heard.min(newest), data_dir.join(FILE));
+        let (next, paths) = (heard.min(newest), NOTES.map(|name| data_dir.join(name)));
         if next <= level.in_force() {
             level.heard_above(heard).await;
             continue;
         }
-        let mark = move || net::replace_file(&path, &format!("{next}\n"), 0o600);
+        let mark = move || {
+            paths.iter().try_for_each(|path| net::replace_file(path, &format!("{next}\n"), 0o600))
+        };
         match tokio::task::spawn_blocking(mark).await {
             Ok(Ok(())) => {
                 tracing::info!(level = next, "a new level is in force");
@@ -126,6 +140,25 @@ mod tests {
         let restarted = lab(FIRST + 1);
         resume(folder.path(), &restarted).unwrap();
         assert_eq!(restarted.level().in_force(), FIRST + 1);
+    }
+
+    #[tokio::test]
+    async fn damage_to_one_file_neither_stops_a_node_nor_changes_its_level() {
+        let (folder, node) = (tempdir().unwrap(), lab(FIRST + 1));
+        node.level().hear(FIRST + 1);
+        tokio::spawn(follow(folder.path().into(), node.clone()));
+        comes_into_force(&node, FIRST + 1).await;
+        for file in std::fs::read_dir(folder.path()).unwrap() {
+            let path = file.unwrap().path();
+            let whole = std::fs::read(&path).unwrap();
+            for damaged in [&b"56\n"[..], b"12\n", b"15\n", b"1", b"", b"1\xb6\n"] {
+                std::fs::write(&path, damaged).unwrap();
+                let restarted = lab(FIRST + 1);
+                resume(folder.path(), &restarted).unwrap();
+                assert_eq!(restarted.level().in_force(), FIRST + 1);
+            }
+            std::fs::write(&path, whole).unwrap();
+        }
     }
 
     #[tokio::test]

@@ -154,7 +154,9 @@ async fn the_doctor_names_each_file_that_keeps_a_node_from_starting() {
     let (home, data) =
         (operator.mesh.folder.node("lab-0000"), operator.mesh.folder.data("lab-0000"));
     std::fs::write(home.join("policy.toml"), "format = 99").unwrap();
-    std::fs::write(data.join("level"), "999").unwrap();
+    for note in ["level", "level.copy"] {
+        std::fs::write(data.join(note), "999").unwrap();
+    }
     let doctor = operator.command("lab doctor --config").arg(home.join("node.toml")).output();
     let said = String::from_utf8(doctor.unwrap().stdout).unwrap();
     assert!(said.contains("policy.toml") && said.contains("level 999"), "{said}");

@@ -80,6 +80,32 @@ fn a_whole_record_of_a_later_release_is_not_taken_for_damage() {
     }
 }
 
+#[tokio::test]
+async fn a_snapshot_cut_or_damaged_anywhere_is_left_out() {
+    let folder = TempDir::new().unwrap();
+    let mut driver = open(folder.path()).unwrap().1.driver().await;
+    let seal = Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap());
+    for (index, command) in (0..).zip([seal, Command::RaiseLevel(net::Level::SECOND)]) {
+        let entry = Entry { payload: EntryPayload::Normal(command), ..blank(1, index) };
+        driver.apply(futures::stream::iter([Ok((entry, None))])).await.unwrap();
+    }
+    let whole = driver.get_snapshot_builder().await.build_snapshot().await.unwrap().snapshot;
+    let level_in = |bytes: &[u8]| {
+        let path = folder.path().join("copy");
+        fs::write(&path, bytes).unwrap();
+        let machine = Machine::open(&path, Arc::new(File::open(&path).unwrap())).unwrap();
+        machine.saved_through().map(|_| machine.read().state.level())
+    };
+
+    assert_eq!(level_in(&whole), Some(net::Level::SECOND));
+    for at in 0..whole.len() {
+        let mut damaged = whole.to_vec();
+        damaged[at] ^= 0x40;
+        assert_eq!(level_in(&damaged), None, "damaged at {at}");
+        assert_eq!(level_in(&whole[..at]), None, "cut at {at}");
+    }
+}
+
 #[test]
 fn two_replicas_cannot_share_a_folder() {
     let folder = TempDir::new().unwrap();
