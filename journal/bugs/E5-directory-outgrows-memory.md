@@ -68,3 +68,11 @@ What grows there is bounded (the log, its spare entries, and the last snapshot b
 | **Also: a snapshot is encoded in place, and the log is rewritten one record at a time** (a debug build; the two were not measured apart) | 37, 57 | 323 and 340 MB |
 
 Boxing the new fields would have passed only because the probe's records have no digests. Keeping spare entries encoded would save about 25 MB more, by estimate, but would encode them under the log's lock. Neither was built.
+
+## When the probe failed at random
+
+On a busy machine it once measured 12 bytes a record in the snapshot, where 8 are allowed. Three more runs gave 4, 5 and 8. A volume stays in the snapshot for a fixed number of revisions after its file is written,
+so a slow disk adds a bounded amount, and the probe took that for growth. Three runs up to 3.5 million records showed none: the snapshot had 35 MB at half a million, up to 41 MB at one million, and 30 or 31 MB at the end.
+The peak was 373 to 393 MB at one million, and never rose again.
+
+The probe now measures from 0.5 to 2.5 million records, with the same limits for a record. The replica on an empty disk has the same memory as before, for more records.
