@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use net::{Endpoint, Level, Role};
+use net::{Endpoint, Role};
 
 const FILE: &str = "level";
 /// A note has no checksum, since 0.3.0 must read it. Damage can turn it into another number.
@@ -102,7 +102,7 @@ mod tests {
 
     use super::*;
 
-    const FIRST: u16 = Level::FIRST;
+    const FIRST: u16 = net::Level::FIRST;
 
     fn node(identity: Identity, newest: u16) -> Endpoint {
         let (keys, folder) =
