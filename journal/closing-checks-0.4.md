@@ -1,6 +1,6 @@
 # The closing checks of 0.4.0
 
-They ran on busy cores, on a build with c192010e, a fix of U40, U41 and L32. That was then undone: its tester found a regression, and would keep it only if the origin were recorded from level 16 on. No check was repeated.
+They ran on busy cores, on a build with c192010e, a fix of U40, U41 and L32. Its tester found [a regression](bugs/U75-step-back-revives-a-withdrawn-run.md), so the origin is now recorded only from level 16 on. These checks were not repeated for that.
 
 - Promise check: part 5 passed. Parts 1 to 4 failed, only by rules that rest on timing.
 - Upgrade from the real 0.3.0: passed plain, with mishaps and with records.

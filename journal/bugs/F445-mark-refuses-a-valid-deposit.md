@@ -17,6 +17,7 @@ F312's fix was undone, for this and for [F446](F446-mark-gives-up-a-receipt.md).
 ## Tests
 
 `checks/probes/removals/superseding_refuses_a_valid_deposit.py`. There is no test in a crate, since the code is gone.
+Since [U41](U41-grown-table-revives-a-withdrawn-run.md), the very file needs `--replace`. So the probe sends the same converted bytes from a file with one more blank line, and with no further flag.
 
 ## Cost
 

@@ -27,7 +27,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
-| L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
 | S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
 | O20 | [A node that was paused while all replicas moved does not find them](O20-paused-node-loses-the-moved-replicas.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
@@ -59,7 +58,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
-| U40 | [Another flag publishes the very file that was withdrawn](U40-flag-revives-a-withdrawn-file.md) |
 | U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
@@ -125,6 +123,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U34 | [`follow` forgets a rival if its file changes while the rival's lab is down](U34-follow-forgets-rivals-when-a-spectrum-is-added.md) |
 | U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
+| U40 | [Another flag publishes the very file that was withdrawn](U40-flag-revives-a-withdrawn-file.md) |
+| U75 | [After a step back to 0.3.0, the same command revived a withdrawn run](U75-step-back-revives-a-withdrawn-run.md) |
 | U42 | [A resumed `identify` is complete and even, though it lacks a deposit and a lab](U42-resumed-run-is-complete-without-a-deposit.md) |
 | U43 | [A repeated `identify --require-complete` throws away the matches that it had](U43-repeated-identify-swaps-a-labs-matches-away.md) |
 | U44 | [Asking again on the page swaps one lab's hits for another's](U44-asking-again-swaps-a-labs-hits-away.md) |
@@ -528,6 +528,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K103 | [A lagging disk won a recovery over two logs that were known to have had more](K103-lagging-disk-wins-over-damaged-logs.md) |
 | L30 | [`lab watch` did not say that a deleted file might be saved](L30-watch-denies-a-file-that-is-published.md) |
 | L31 | [A hung disk beside the policy stopped the saving of budgets](L31-hung-policy-disk-gives-the-budget-back.md) |
+| L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
 | K3 | [A lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
 | K16 | [A confirmed context went back](K16-context-goes-back.md) |
 | K57 | [An accepted loss came back after a restart of the directory](K57-accepted-loss-comes-back.md) |

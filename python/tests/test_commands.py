@@ -84,7 +84,8 @@ def test_a_run_is_deposited_with_its_confident_identifications_and_only_once(mes
     deposit = ["deposit", tmp_path / "run.mgf", "--identifications", tmp_path / "run.tsv", "--skip-ion-check", "--lab", "lab-0002"]
     first = mesh.json(*deposit)
     assert first["spectra"] == 1 and mesh.json(*deposit)["deposit"] == first["deposit"]
-    assert mesh.json(*deposit, "--max-q", 0.05)["spectra"] == 2
+    assert "--beside" in mesh.run(*deposit, "--max-q", 0.05, status=1).stderr
+    assert mesh.json(*deposit, "--max-q", 0.05, "--beside", first["deposit"])["spectra"] == 2
     listed = mesh.json("lab", "deposits", "--lab", "lab-0002")["deposits"]
     assert [(each["name"], each["spectra"]) for each in listed[-2:]] == [("run.mgf", 1), ("run.mgf", 2)]
 

@@ -1,6 +1,8 @@
 """LIV-3: with one node down, "A lab of three also goes on taking deposits." In a lab that never ran an earlier release, one node of three
 is down. A curator deposits a library with a modification given by its mass, withdraws it, and deposits it with the modification's name.
-That is refused for good, also once the node is back. With CONTROL=1 no node is down."""
+That is refused for good, also once the node is back. With CONTROL=1 no node is down.
+The very file needs `--replace` since U41. So the curator adds a blank line, which changes no byte of what the command sends, and gives no further flag.
+A second library comes back unchanged, by its number."""
 import os, sys
 
 from checks.harness.nodes import until_healthy
@@ -14,13 +16,22 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     until("the lab is settled", lambda: not any(at_node(mesh, node, "/v1/deposits?confirmed=true")[1].get("unsettled") for node in nodes))
     away = [] if os.environ.get("CONTROL") else nodes[-1:]
     stop(mesh, *away)
-    (file := mesh.folder / "library.mgf").write_text("BEGIN IONS\nSEQ=PEPK\nPEPMASS=270.655\nCHARGE=2+\n200.1 5.0\nEND IONS\n")
-    deposit = lambda modification: mesh.run("deposit", file, "--fixed-modification", modification, "--lab", "lab-0000")
-    need("the first reading is deposited", deposit("+70.0419@K").returncode == 0)
+    (file := mesh.folder / "library.mgf").write_text(text := "BEGIN IONS\nSEQ=PEPK\nPEPMASS=270.655\nCHARGE=2+\n200.1 5.0\nEND IONS\n")
+    (second := mesh.folder / "second.mgf").write_text(text.replace("200.1", "300.1"))
+    deposit = lambda path, modification, *flags: mesh.run("deposit", path, "--fixed-modification", modification, *flags, "--lab", "lab-0000")
+    need("the first readings are deposited", all(deposit(path, "+70.0419@K").returncode == 0 for path in (file, second)))
     for node in away:
         start(mesh, node)
     until_healthy(*nodes)
-    need("it is withdrawn", mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0] == 200)
-    done = deposit("Crotonaldehyde@K")
-    print(done.returncode, done.stdout, done.stderr, [(row["deposit"], row.get("withdrawn")) for row in listed(mesh)])
-sys.exit(done.returncode != 0)
+    need("they are withdrawn", all(mesh.at_lab(0, f"/v1/deposits/{number}", method="DELETE")[0] == 200 for number in (1, 2)))
+    file.write_text(text + "\n")
+    changed = deposit(file, "Crotonaldehyde@K")
+    # Only the very same bytes get that receipt again, so this shows that the blank line has changed none.
+    file.write_text(text)
+    again = deposit(file, "Crotonaldehyde@K")
+    unnamed, named = deposit(second, "Crotonaldehyde@K"), deposit(second, "Crotonaldehyde@K", "--replace=2")
+    for done in changed, again, unnamed, named:
+        print(done.returncode, done.stdout, done.stderr)
+    print([(row["deposit"], row.get("withdrawn")) for row in listed(mesh)])
+is_saved = lambda done, number: done.returncode == 0 and f"as deposit {number}," in done.stdout
+sys.exit(not (is_saved(changed, 3) and is_saved(again, 3) and unnamed.returncode == 1 and "--replace=2" in unnamed.stderr and is_saved(named, 4)))

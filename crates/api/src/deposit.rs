@@ -98,6 +98,8 @@ impl Removals {
 pub const SEEN: &str = "spectramesh-seen";
 /// The header that names an upload, so that its sender can ask how much of it has come.
 pub const UPLOAD: &str = "spectramesh-upload";
+/// The header that has the BLAKE3 hash of the run or library that was converted into the upload.
+pub const CONVERTED_FROM: &str = "spectramesh-converted-from";
 /// The header that has the start of a run by its instrument's clock, in seconds since 1970.
 pub const MEASURED_AT: &str = "spectramesh-measured-at";
 

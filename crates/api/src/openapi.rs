@@ -160,6 +160,7 @@ fn filter_marks() {}
         ("beside" = Option<String>, Query, description = "With sources or only_new: the numbers of deposits that stay although they have the same spectra, with commas between them."),
         ("SpectraMesh-Seen" = Option<String>, Header, description = "With only_new or replace: a tag from /v1/removals. If the lab's has changed since, files that it does not know get 412 with only_new. With replace they get 409, unless they replace a deposit."),
         ("SpectraMesh-Upload" = Option<String>, Header, description = "A random name, by which /v1/uploads tells how much of this upload has come."),
+        ("SpectraMesh-Converted-From" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the run's or library's own file, in hexadecimal. The lab records it from level 16 on. Once a deposit of that file is withdrawn, another reading of it needs replace with that number."),
         ("SpectraMesh-Measured-At" = Option<i64>, Header, description = "The start that the run's file states, in seconds since 1970. If that lies in the future, only_new will know copies of the run by it."),
         ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),
         ("tissue" = Option<String>, Query, description = "Such as plasma."),

@@ -46,6 +46,8 @@ pub struct Upload<'a> {
     pub skip_invalid: bool,
     /// If the file was converted from others: the digest of those, in hexadecimal.
     pub sources: Option<&'a str>,
+    /// See [`api::CONVERTED_FROM`].
+    pub converted_from: Option<&'a str>,
     /// If it was converted: the marks of all the spectra that it was made from, left out or not.
     pub marks: &'a [u64],
     /// The lab asks if the file has spectra of any deposit, and not only of one without sources.
@@ -265,7 +267,11 @@ impl Lab {
             .header(api::UPLOAD, &name)
             .body(reqwest::Body::wrap_stream(chunks));
         let time = upload.measured_at.map(|it| it.to_string());
-        let given = [(api::SEEN, upload.seen), (api::MEASURED_AT, time.as_deref())];
+        let given = [
+            (api::SEEN, upload.seen),
+            (api::MEASURED_AT, time.as_deref()),
+            (api::CONVERTED_FROM, upload.converted_from),
+        ];
         let post = (given.into_iter().filter_map(|(name, value)| Some((name, value?))))
             .fold(post, |post, (name, value)| post.header(name, value));
         let ask = || async {

@@ -243,6 +243,7 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         name: "run 7.mgf",
         skip_invalid: false,
         sources: None,
+        converted_from: None,
         marks: &[],
         seen: None,
         measured_at: None,

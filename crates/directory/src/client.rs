@@ -71,6 +71,10 @@ impl DirectoryClient {
         DirectoryClient(Arc::new(shared), None)
     }
 
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
+    }
+
     /// A client whose lab's changes take effect only in `era`, and otherwise end in `NewEra`.
     pub fn in_era(&self, era: Era) -> DirectoryClient {
         DirectoryClient(self.0.clone(), Some(era))

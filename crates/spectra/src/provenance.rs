@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 /// The first half of a BLAKE3 hash.
 pub type ShortDigest = [u8; 16];
 
+const HALF: usize = size_of::<ShortDigest>() / 2;
+
 pub fn shorten(digest: &[u8; 32]) -> ShortDigest {
     *digest.first_chunk().expect("it has 32 bytes")
 }
@@ -36,6 +38,7 @@ pub struct Provenance {
     /// The digest of all the entries, if the revision [has one](Revision::has_digests).
     pub entries: Option<ShortDigest>,
     /// The digest of the bytes that were sent, if a client converted the curator's files into them.
+    /// From level 16, its second half may stand for their origin: see [`Provenance::name_conversion`].
     pub converted: Option<ShortDigest>,
     /// The digest of the deposit that was withdrawn in favour of this one.
     pub replaces: Option<ShortDigest>,
@@ -45,6 +48,25 @@ impl Provenance {
     /// With nothing but the revision.
     pub const fn of(revision: Revision) -> Provenance {
         Provenance { revision, entries: None, converted: None, replaces: None }
+    }
+
+    /// What `converted` has for these `bytes`. The `origin` is the digest of the run's or library's
+    /// own file. It takes the second half, since a record has no other room that outlasts a withdrawal.
+    pub fn name_conversion(bytes: &[u8; 32], origin: Option<&[u8; 32]>) -> ShortDigest {
+        let mut name = shorten(bytes);
+        if let Some(origin) = origin {
+            name[HALF..].copy_from_slice(&origin[..HALF]);
+        }
+        name
+    }
+
+    /// `bytes` is a digest, or the `converted` of another deposit.
+    pub fn was_converted_into(&self, bytes: &ShortDigest) -> bool {
+        self.converted.is_some_and(|own| own[..HALF] == bytes[..HALF])
+    }
+
+    pub fn was_converted_from(&self, origin: &[u8; 32]) -> bool {
+        self.converted.is_some_and(|own| own[HALF..] == origin[..HALF])
     }
 }
 

@@ -159,6 +159,7 @@ impl Selection {
                 name,
                 skip_invalid,
                 sources: None,
+                converted_from: None,
                 library: None,
                 marks: Vec::new(),
                 only_new: false,
@@ -191,9 +192,11 @@ impl Selection {
         table: Option<&Input<'_>>,
     ) -> anyhow::Result<Prepared> {
         let inputs = [spectra].into_iter().chain(table).map(Input::rewound);
-        let inputs = inputs.collect::<io::Result<Vec<_>>>()?;
-        let sources = sources::digest(inputs, &self.choices(table.is_some())?)
+        let inputs = inputs
+            .map(|it| sources::digest_of_file(it?))
+            .collect::<io::Result<Vec<_>>>()
             .with_context(|| format!("cannot read {name} or its identifications"))?;
+        let sources = sources::digest(&inputs, &self.choices(table.is_some())?);
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten = Rewritten::to(&file, self.skip_invalid);
@@ -213,6 +216,7 @@ impl Selection {
             name: name.to_owned(),
             skip_invalid: false,
             sources: Some(sources.to_string()),
+            converted_from: Some(inputs[0].to_string()),
             library,
             marks: sources::marks(spectra.rewound()?, name)?,
             only_new: false,
@@ -280,6 +284,8 @@ pub struct Prepared {
     skip_invalid: bool,
     /// The digest of the curator's files and choices, if they were converted.
     sources: Option<String>,
+    /// See [`api::CONVERTED_FROM`].
+    converted_from: Option<String>,
     /// The library that was converted, if it is one.
     library: Option<Library>,
     marks: Vec<u64>,
@@ -347,6 +353,7 @@ impl Prepared {
             name,
             skip_invalid,
             sources,
+            converted_from: self.converted_from.as_deref(),
             marks,
             only_new,
             seen,

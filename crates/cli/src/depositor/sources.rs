@@ -20,20 +20,21 @@ impl FromStr for Spelt {
     }
 }
 
+pub fn digest_of_file(file: impl io::Read) -> io::Result<blake3::Hash> {
+    Ok(blake3::Hasher::new().update_reader(file)?.finalize())
+}
+
 /// The digest of the `files` and of the `choices` that say which of their data is deposited. Their
 /// names do not count. Labs keep these digests for good, so what is hashed must never change.
-pub fn digest(
-    files: impl IntoIterator<Item = impl io::Read>,
-    choices: &[String],
-) -> io::Result<blake3::Hash> {
+pub fn digest(files: &[blake3::Hash], choices: &[String]) -> blake3::Hash {
     let mut sources = blake3::Hasher::new_derive_key("spectramesh sources 1");
     for file in files {
-        sources.update(blake3::Hasher::new().update_reader(file)?.finalize().as_bytes());
+        sources.update(file.as_bytes());
     }
     for choice in choices {
         sources.update(choice.as_bytes()).update(&[0]);
     }
-    Ok(sources.finalize())
+    sources.finalize()
 }
 
 /// Of every spectrum in the file, since another search or an earlier release may have deposited

@@ -103,6 +103,7 @@ async fn send(
         name: "run.mgf",
         skip_invalid: false,
         sources: None,
+        converted_from: None,
         marks: &[],
         only_new,
         seen: Some(seen),

@@ -6,6 +6,7 @@ use std::path::Path;
 use api::DepositReceipt;
 use spectra::{Entry, Revision};
 use tempfile::TempDir;
+use testbed::mesh::MeshOptions;
 
 use crate::lab::*;
 use crate::old_deposits::{save_as_read_by, save_named};
@@ -400,6 +401,7 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
             name: "run.mgf",
             skip_invalid: false,
             sources: Some(&sources),
+            converted_from: None,
             marks: &[],
             only_new: false,
             seen: Some(seen),
@@ -415,4 +417,104 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
     says(&send(2, revive, none).await.unwrap_err(), "withdrawn since this command began");
     let seen = client.confirmed_removals().await.unwrap().tag;
     assert_eq!(send(2, revive, &seen).await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_grown_table_neither_revives_nor_doubles_a_run() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, runs(&[1, 2, 3]));
+    let (curator, shorter) = (lab.curator(LAB), runs(&[1, 2]));
+    for seed in [1, 2] {
+        let path = shorter.path().join(format!("{seed}.tsv"));
+        let table = fs::read_to_string(&path).unwrap();
+        fs::write(path, String::from_iter(table.split_inclusive('\n').take(50))).unwrap();
+        says(&deposit(&curator, &shorter, seed, "").await, &format!("as deposit {seed},"));
+    }
+    curator.client().withdraw(1, None).await.unwrap();
+    for is_disk_lost in [false, true] {
+        if is_disk_lost {
+            lab.reboot(LAB, wipe);
+            assert_eq!(curator.to_restore().await, [2]);
+        }
+        for flags in ["", "--new", "--beside 1"] {
+            says(&deposit(&curator, &folder, 1, flags).await, "add --replace=1");
+        }
+        says(&deposit(&curator, &folder, 2, "").await, "add --beside 2");
+    }
+    says(&deposit(&curator, &folder, 3, "").await, "as deposit 3,");
+    says(&deposit(&curator, &folder, 2, "--replace=2").await, "as deposit 4,");
+    for flags in ["--replace=1", "--replace=1", ""] {
+        says(&deposit(&curator, &folder, 1, flags).await, "as deposit 5,");
+    }
+    assert_eq!(live(&curator).await, [3, 4, 5]);
+}
+
+#[tokio::test]
+async fn a_withdrawn_reading_comes_back_beside_a_live_one_if_both_are_named() {
+    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
+    let (curator, path) = (lab.curator(LAB), folder.path().join("1.tsv"));
+    let table = fs::read_to_string(&path).unwrap();
+    let cut = |rows| fs::write(&path, String::from_iter(table.split_inclusive('\n').take(rows)));
+    for (rows, flags, words) in [(50, "", "as deposit 1,"), (51, "--beside 1", "as deposit 2,")] {
+        cut(rows).unwrap();
+        says(&deposit(&curator, &folder, 1, flags).await, words);
+    }
+    curator.client().withdraw(1, None).await.unwrap();
+    cut(52).unwrap();
+    says(&deposit(&curator, &folder, 1, "--beside 2").await, "add --replace=1");
+    says(&deposit(&curator, &folder, 1, "--beside 2 --replace=1").await, "as deposit 3,");
+    assert_eq!(live(&curator).await, [2, 3]);
+}
+
+/// Sends `file(seed)` as a conversion. Says whether its record has all that 0.3.0 compares.
+async fn is_recorded_as_by_030(lab: &Lab, seed: u32) -> bool {
+    let (folder, digest) = (tempfile::tempdir().unwrap(), blake3::hash(&file(seed)).to_hex());
+    let path = folder.path().join("run.mgf");
+    fs::write(&path, file(seed)).unwrap();
+    let [sources, origin] = [1, 2].map(|it| format!("{it}{seed}").repeat(32));
+    let upload = client::Upload {
+        file: &fs::File::open(path).unwrap(),
+        name: "run.mgf",
+        skip_invalid: false,
+        sources: Some(&sources),
+        converted_from: Some(&origin),
+        marks: &[],
+        only_new: false,
+        seen: None,
+        measured_at: None,
+        answer: &api::Answer::default(),
+        context: &Default::default(),
+    };
+    let client = lab.curator(LAB).client();
+    eventually(async || client.deposit(upload).await.map_err(|it| it.to_string())).await;
+    let ledger = fs::read_to_string(lab.data(LAB).join("ledger")).unwrap();
+    let has = |second_half: &str| ledger.contains(&format!("={}{second_half}", &digest[..16]));
+    assert_ne!(has(&digest[16..32]), has(&origin[..16]), "{ledger}");
+    has(&digest[16..32])
+}
+
+#[tokio::test]
+async fn a_record_has_no_origin_while_its_node_can_go_back_to_030() {
+    let home = tempfile::tempdir().unwrap();
+    net::Authority::at_level(net::Level::FIRST).unwrap().save(home.path()).unwrap();
+    let authority = Some(home.path().to_owned());
+    let lab = Lab::with(MeshOptions { authority, ..MeshOptions::default() }).await;
+    assert!(is_recorded_as_by_030(&lab, 1).await);
+
+    let admin = lab.mesh.directory().unwrap();
+    eventually(async || admin.raise_level(net::Level::SECOND).await.map_err(|it| it.to_string()))
+        .await;
+    eventually(async || fs::metadata(lab.data(LAB).join("level")).map_err(|it| it.to_string()))
+        .await;
+    assert!(!is_recorded_as_by_030(&lab, 2).await);
+}
+
+#[tokio::test]
+async fn a_record_has_no_origin_while_an_unheard_peer_may_run_030() {
+    let mut lab = Lab::of_nodes(3).await;
+    let marker = lab.data(LAB).join("old-uploads-settled");
+    eventually(async || fs::metadata(&marker).map_err(|it| it.to_string())).await;
+    lab.mesh.kill(NODES[2]);
+    assert!(!is_recorded_as_by_030(&lab, 1).await);
+    lab.reboot(LAB, |_| ());
+    assert!(is_recorded_as_by_030(&lab, 2).await);
 }

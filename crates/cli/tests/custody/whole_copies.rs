@@ -38,3 +38,47 @@ async fn the_command_is_asked_about_a_whole_copy_and_plain_http_is_not() {
     }
     assert_eq!(curator.save("name=a.mgf", padded).await.deposit, 5);
 }
+
+#[tokio::test]
+async fn a_withdrawn_library_comes_back_only_by_its_number_whatever_the_flags() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, flag) = (lab.curator(LAB), " --preset massive-kb");
+    for (number, first, second) in [(1, "", flag), (3, flag, "")] {
+        let bytes = [&file(number)[..], b"\n"].concat();
+        assert!(deposit(&curator, &bytes, first).await.status.success());
+        curator.client().withdraw(number, None).await.unwrap();
+        let (output, advice) =
+            (deposit(&curator, &bytes, second).await, format!(" --replace={number}"));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&advice), "{output:?}");
+        assert_eq!(curator.list().await.deposits.len(), number as usize);
+        let output = deposit(&curator, &bytes, &format!("{second}{advice}")).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_library_that_was_withdrawn_without_a_number_comes_back_only_if_it_is_changed() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, flag) = (lab.curator(LAB), " --preset massive-kb");
+    let bytes = [&file(1)[..], b"\n"].concat();
+    let (client, digest) = (curator.client(), blake3::hash(&bytes).to_hex());
+    eventually(async || client.withdraw_file(&digest).await.map_err(|it| it.to_string())).await;
+    let output = deposit(&curator, &bytes, flag).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("change the file"), "{output:?}");
+    assert!(curator.list().await.deposits.is_empty());
+    let output = deposit(&curator, &[&bytes[..], b"\n"].concat(), flag).await;
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_copy_of_an_upload_without_a_number_is_not_kept() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    assert_eq!(curator.deposit(1).await, 1);
+    DIRECTORY.iter().for_each(|node| lab.mesh.kill(node));
+    assert_eq!(curator.post("name=a.mgf", file(2)).await.unwrap().status, 503);
+    let copy = [&file(2)[..], b"\n"].concat();
+    assert!(!deposit(&curator, &copy, " --retry-for 1").await.status.success());
+    assert!(log_file(&lab.data(LAB), &file(2)).exists());
+    assert!(!log_file(&lab.data(LAB), &copy).exists());
+}

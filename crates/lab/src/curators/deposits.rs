@@ -130,6 +130,10 @@ pub async fn deposit(
     let measured_at = header(api::MEASURED_AT).map(|it| it.parse()).transpose().map_err(|_| {
         Problem::bad_request("SpectraMesh-Measured-At takes whole seconds since 1970")
     })?;
+    let converted_from = header(api::CONVERTED_FROM).map(|it| blake3::Hash::from_hex(&*it));
+    let converted_from = converted_from.transpose().map_err(|_| {
+        Problem::bad_request("SpectraMesh-Converted-From takes 64 hexadecimal digits")
+    })?;
     let storage = api.driver.storage().clone();
     storage.watch.check()?;
     let place = api.uploads.take(curator)?;
@@ -154,6 +158,8 @@ pub async fn deposit(
             skip_invalid,
             upload,
             conversion,
+            converted_from: converted_from.map(Into::into),
+            may_record_origin: converted_from.is_some() && api.may_record_origin().await,
             marks,
             only_new,
             is_by_command,

@@ -26,6 +26,10 @@ pub struct DepositRequest {
     pub upload: Upload,
     /// Present if a client has converted the curator's files into the upload.
     pub conversion: Option<Conversion>,
+    /// See [`api::CONVERTED_FROM`].
+    pub converted_from: Option<Digest>,
+    /// Whether the record may have that.
+    pub may_record_origin: bool,
     /// Of all the spectra in those files: [`formats::marks`], as little-endian numbers.
     pub marks: Option<TempFile>,
     /// It is compared with every deposit, and not only with those that have no sources.
@@ -53,12 +57,20 @@ pub struct Conversion {
 }
 
 impl DepositRequest {
+    /// The digest of the run's or library's own file, if the client has told it.
+    pub fn origin(&self) -> Option<Digest> {
+        self.conversion.map_or(Some(self.upload.digest), |_| self.converted_from)
+    }
+
     /// That of a new deposit of this upload.
     pub fn provenance(&self, replaces: Option<&Digest>) -> Provenance {
         let revision = self.conversion.map_or(Revision::CURRENT, |it| it.revision);
         let revival = self.revival.filter(|(withdrawn, _)| Some(withdrawn) == replaces);
+        let origin = self.converted_from.as_ref().filter(|_| self.may_record_origin);
         Provenance {
-            converted: self.conversion.map(|_| shorten(&self.upload.digest)),
+            converted: self
+                .conversion
+                .map(|_| Provenance::name_conversion(&self.upload.digest, origin)),
             replaces: revival.map(|(_, name)| name).or(replaces.map(shorten)),
             ..Provenance::of(revision.min(Revision::CURRENT))
         }

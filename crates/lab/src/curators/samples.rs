@@ -21,7 +21,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    fn of(disk: &Storage, digest: &Digest) -> Option<Arc<Sample>> {
+    pub fn of(disk: &Storage, digest: &Digest) -> Option<Arc<Sample>> {
         let entries = disk.library.sample(digest).ok()?;
         let spectra = || entries.iter().map(|entry| &entry.spectrum);
         let exact = spectra().map(marks::exact).collect();

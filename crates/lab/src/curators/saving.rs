@@ -174,8 +174,12 @@ async fn try_to_stage(
         return Err(DepositError::Outdated);
     }
 
+    // `lab watch` has asked its curator already about whatever may have been withdrawn.
+    if let Some(origin) = request.origin().filter(|_| !found.is_known && !request.only_new) {
+        found.same_file = driver.query(|machine| machine.made_of(origin))?;
+    }
     let may_be_copy = request.is_by_command && !compares_all && !found.is_known;
-    let originals = may_be_copy.then(|| driver.query(|it| it.to_compare(true, None).recorded));
+    let originals = may_be_copy.then(|| driver.query(|it| it.to_compare(true, None)));
     let known = found.record.as_ref().map(|record| record.digest);
     let numbers = request.seen_deposits.zip(found.record.as_ref().map(|it| it.number));
     found.is_unseen = known != finished && numbers.is_some_and(|(seen, own)| seen < own);
@@ -186,7 +190,13 @@ async fn try_to_stage(
         let compare = |it| doubts::compare(&request, it, has_unheard_node, (disk, &own.samples));
         let mut comparison = earlier.map(compare).transpose()?.unwrap_or_default();
         let originals = originals.unwrap_or_default();
-        whole_copies::add_to(&mut comparison, &request, originals, (disk, &own.samples))?;
+        whole_copies::add_to(
+            &mut comparison,
+            &request,
+            originals,
+            &found.same_file.live,
+            (disk, &own.samples),
+        )?;
         staging::stage(disk, &request, &found, &Comparison { has_unseen_removal, ..comparison })
     });
     let staged = staging.await;

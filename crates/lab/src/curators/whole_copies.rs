@@ -4,24 +4,27 @@
 
 use std::collections::HashSet;
 
+use library::{Digest, Manifest};
+
 use super::error::DepositError;
 use super::parse::{self, DepositRequest};
-use super::samples::{Samples, wholly_repeated_by};
-use crate::machine::{Candidate, Comparison, ListedDeposit};
+use super::samples::{Sample, Samples, wholly_repeated_by};
+use crate::machine::{Candidate, Comparison, ToCompare};
 use crate::storage::Storage;
 
 /// Adds each deposit that is searched, and has as many entries as the upload, its spectra, and no
-/// sampled peptide that the upload lacks.
+/// sampled peptide that the upload lacks. For those `of_same_file`, half of the peptides suffice.
 pub fn add_to(
     comparison: &mut Comparison,
     request: &DepositRequest,
-    mut deposits: Vec<ListedDeposit>,
+    ToCompare { recorded: mut deposits, unnumbered, .. }: ToCompare,
+    of_same_file: &[u32],
     (disk, samples): (&Storage, &Samples),
 ) -> Result<(), DepositError> {
     let compared = HashSet::<u32>::from_iter(comparison.candidates.iter().map(Candidate::number));
     deposits
         .retain(|it| !it.is_withdrawn && !it.is_retired && !compared.contains(&it.record.number));
-    if deposits.is_empty() {
+    if deposits.is_empty() && unnumbered.is_empty() {
         return Ok(());
     }
     // Staging says better what is wrong with a file.
@@ -29,14 +32,22 @@ pub fn add_to(
         Err(DepositError::Unreadable(_)) => return Ok(()),
         survey => survey?,
     };
-    deposits.retain(|it| it.record.reading.spectra() == survey.spectra);
+    for digest in &unnumbered {
+        comparison.repeats_unnumbered |= is_copy_of_upload(request, survey.spectra, digest, disk)?;
+    }
+    let is_of_same_file = |number| of_same_file.contains(&number);
+    deposits.retain(|it| {
+        it.record.reading.spectra() == survey.spectra || is_of_same_file(it.record.number)
+    });
     let sampled =
         deposits.iter().enumerate().filter_map(|(at, it)| Some((at, samples.of(disk, it)?)));
     let repeated = wholly_repeated_by(request, &Vec::from_iter(sampled))?;
     for (place, deposit) in deposits.into_iter().enumerate() {
+        let lacked = || share_lacked(request, &deposit.record.digest, disk);
         // The digest serves also at a node that is still fetching the deposit's file.
         if deposit.record.reading.provenance.entries == Some(survey.entries) && !deposit.is_lost
-            || repeated.contains(&place) && has_peptides_of(&deposit, request, disk)?
+            || repeated.contains(&place) && lacked()? == Some(0.0)
+            || is_of_same_file(deposit.record.number) && lacked()?.is_none_or(|it| it <= 0.5)
         {
             let copy = Candidate { deposit, shares_spectra: Some(true), has_same_name: false };
             comparison.candidates.push(copy);
@@ -46,13 +57,32 @@ pub fn add_to(
     Ok(())
 }
 
-fn has_peptides_of(
-    deposit: &ListedDeposit,
+/// The upload with this `digest` has no number yet. A replacement may never get one, so nothing
+/// waits for that.
+fn is_copy_of_upload(
     request: &DepositRequest,
+    spectra: u64,
+    digest: &Digest,
     disk: &Storage,
 ) -> Result<bool, DepositError> {
-    let sampled = disk.library.sample_peptides(&deposit.record.digest)?;
-    let mut lacking = HashSet::<String>::from_iter(sampled);
+    let is_alike = |it: Manifest| it.spectra == spectra && it.provenance.replaces.is_none();
+    let Some(sample) = Sample::of(disk, digest) else { return Ok(false) };
+    Ok(!wholly_repeated_by(request, &[(0, sample)])?.is_empty()
+        && disk.library.verify(digest).is_ok_and(is_alike)
+        && share_lacked(request, digest, disk)? == Some(0.0))
+}
+
+/// The share of a deposit's sampled peptides that the upload lacks, if this node has its file.
+fn share_lacked(
+    request: &DepositRequest,
+    digest: &Digest,
+    disk: &Storage,
+) -> Result<Option<f64>, DepositError> {
+    if !disk.library.holds(digest) {
+        return Ok(None);
+    }
+    let mut lacking = HashSet::<String>::from_iter(disk.library.sample_peptides(digest)?);
+    let sampled = lacking.len().max(1);
     parse::survey(request, |entry| _ = lacking.remove(&entry.peptide))?;
-    Ok(lacking.is_empty())
+    Ok(Some(lacking.len() as f64 / sampled as f64))
 }

@@ -193,9 +193,10 @@ impl<'a> LinesOf<'a> {
     /// name another run, so `replaces` alone does not prove it.
     pub fn is_reading_of(self, new: &RecordedDeposit, old: &RecordedDeposit) -> bool {
         let (own, name) = (new.reading.provenance, shorten(&old.digest));
-        let is_of_old = |bytes| bytes == name || Some(bytes) == old.reading.provenance.converted;
+        let is_of_old = |bytes| old.reading.provenance.was_converted_into(&bytes);
         own.replaces == Some(name)
             && (new.digest == successor(&old.digest)
+                || own.was_converted_into(&name)
                 || own.converted.is_some_and(is_of_old)
                 || self.ledger.has_mark(LineMark::Meant(new.digest, name)))
     }

@@ -36,6 +36,16 @@ pub struct Recognised {
     pub is_unseen: bool,
     /// The digest that a replacement gets.
     pub next: Digest,
+    /// The caller sets this for unknown files.
+    pub same_file: SameFile,
+}
+
+/// The deposits that were made of an upload's own run or library, with another table or other flags.
+#[derive(Default)]
+pub struct SameFile {
+    pub live: Vec<u32>,
+    /// They were withdrawn or retired, and nothing is searched in their place.
+    pub removed: Vec<RecordedDeposit>,
 }
 
 /// The deposits that an unknown upload may repeat, and that nothing has replaced.
@@ -61,7 +71,7 @@ impl LabMachine {
         // Other sources, or an earlier release, may have given the very same bytes.
         let twin = || {
             let has_bytes =
-                |it: &&RecordedDeposit| it.reading.provenance.converted == Some(shorten(&bytes));
+                |it: &&RecordedDeposit| it.reading.provenance.was_converted_into(&shorten(&bytes));
             let twins = ledger.records_after(0).filter(has_bytes).map(|record| record.digest);
             twins.max_by_key(is_live)
         };
@@ -90,6 +100,7 @@ impl LabMachine {
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             is_unseen: false,
+            same_file: SameFile::default(),
             record,
             next,
         }
@@ -99,6 +110,34 @@ impl LabMachine {
     pub fn readings_of(&self, first: Digest) -> impl Iterator<Item = Digest> {
         std::iter::successors(Some(first), |digest| Some(successor(digest)))
             .take_while(|digest| self.knows(digest))
+    }
+
+    /// Fails if that file was withdrawn and has no number, by which a curator could bring it back.
+    pub fn made_of(&self, file: Digest) -> Result<SameFile, Refusal> {
+        let (ledger, lines) = (self.services.inventory.ledger(), self.services.inventory.lines());
+        if ledger.is_withdrawn(&file) && ledger.number_of(&file).is_none() {
+            return Err(Refusal::Withdrawn);
+        }
+        let unconverted = Vec::from_iter(self.readings_of(file));
+        let is_of_file = |it: &&RecordedDeposit| {
+            it.reading.provenance.was_converted_from(&file) || unconverted.contains(&it.digest)
+        };
+        let mut found = SameFile::default();
+        for record in ledger.records_after(0).filter(is_of_file) {
+            if is_live(record, ledger) {
+                found.live.push(record.number);
+                continue;
+            }
+            let mut heirs = lines.searched_instead_of(record.digest).peekable();
+            found.removed.extend(heirs.peek().is_none().then(|| record.clone()));
+            found.live.extend(heirs.map(|it| it.number));
+        }
+        Ok(found)
+    }
+
+    /// A peer that has not been heard since this node started may run any release.
+    pub fn may_have_peer_of_030(&self) -> bool {
+        self.services.peers.may_have_one_of_030()
     }
 
     fn knows(&self, digest: &Digest) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! - A receipt for other entries than were sent comes only from an earlier release's deposit.
 //! - A live deposit is replaced only on evidence that it is the same run.
+//! - A removed deposit's file comes back only by that deposit's number, however it is read.
 
 #[cfg(test)]
 mod tests;
@@ -125,8 +126,9 @@ pub fn judge_upload(
     let recorded = found.record.as_ref().map(|record| record.reading.provenance);
     let is_earlier = recorded.is_some_and(|it| it.revision < provenance.revision);
     if let Some(refusal) = &found.removal {
-        let converted = recorded.and_then(|it| it.converted);
-        let may_differ = is_earlier || converted.is_some_and(|it| it != found.bytes);
+        let converted = recorded.filter(|it| it.converted.is_some());
+        let may_differ =
+            is_earlier || converted.is_some_and(|it| !it.was_converted_into(&found.bytes));
         return match found.record.as_ref().filter(|_| may_differ && *refusal != Refusal::Left) {
             None => Verdict::Refuse(Objection::Refusal(refusal.clone())),
             Some(record) => match found.replaced_by {
@@ -141,7 +143,8 @@ pub fn judge_upload(
             (is_held, has_same_entries, had_same_entries)
         }
         Evidence::Unknown(comparison) => {
-            return judge_unknown(answer, provenance, comparison).unwrap_or_else(Verdict::Refuse);
+            return judge_unknown(answer, provenance, comparison, &found.same_file.removed)
+                .unwrap_or_else(Verdict::Refuse);
         }
     };
     match (recorded.is_some(), is_held, is_same) {
@@ -170,6 +173,7 @@ fn judge_unknown(
     answer: &Answer,
     provenance: Provenance,
     comparison: &Comparison,
+    removed: &[RecordedDeposit],
 ) -> Result<Verdict, Objection> {
     if comparison.repeats_unnumbered {
         return Err(Objection::AfterAnother);
@@ -189,7 +193,10 @@ fn judge_unknown(
         Some(Replace::Deposit(number)) if answer.beside.contains(&number) => {
             return Err(Objection::NotOfTheseFiles(number));
         }
-        Some(Replace::Deposit(number)) => Some(same_run(number, &comparison.candidates)?),
+        Some(Replace::Deposit(number)) => match removed.iter().find(|it| it.number == number) {
+            None => Some(same_run(number, &comparison.candidates)?),
+            revived => revived,
+        },
         Some(Replace::Known) => same.first().filter(|_| is_known).map(|it| &it.deposit.record),
         None => None,
     };
@@ -202,6 +209,9 @@ fn judge_unknown(
     if same.is_empty() && !is_open {
         if replaced.is_none() && comparison.has_unseen_removal {
             return Err(Objection::MayBeWithdrawn);
+        }
+        if let (None, Some(latest)) = (replaced, removed.last()) {
+            return Err(Objection::Removed(latest.number));
         }
         return Ok(replaced.map_or(Verdict::New, |record| Verdict::Replaces(record.digest)));
     }

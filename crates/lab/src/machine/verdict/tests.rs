@@ -33,6 +33,7 @@ fn recognised(record: Option<RecordedDeposit>, is_known: bool) -> Recognised {
         is_in_doubt: false,
         is_unseen: false,
         next: [9; 32],
+        same_file: Default::default(),
     }
 }
 
