@@ -27,7 +27,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
-| S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
 | O20 | [A node that was paused while all replicas moved does not find them](O20-paused-node-loses-the-moved-replicas.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | O22 | [A lab whose `log/` alone takes no writes is called well](O22-trial-write-misses-the-disk-of-the-log.md) |
@@ -722,6 +721,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
 | O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
+| S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |

@@ -68,12 +68,17 @@ impl Loss {
     }
 
     pub fn record(self, mark: LossMark) -> Revocation {
+        Revocation::TakenName(format!("{PREFIX}{} {mark}", self.text()))
+    }
+
+    /// Logs and ledgers depend on it, so it must never change.
+    pub fn text(self) -> String {
         let (number, kind) = match self.what {
             Sighting::Deposits(it) => (it.deposits, u64::from_be_bytes(it.hash).to_string()),
             Sighting::Removal(number) => (number, REMOVAL.to_owned()),
         };
         let (lab, era) = (self.lab.0, self.era.number());
-        Revocation::TakenName(format!("{PREFIX}{lab} {era} {number} {kind} {mark}"))
+        format!("{lab} {era} {number} {kind}")
     }
 
     pub fn read(record: &Revocation) -> Option<(Loss, LossMark)> {
@@ -137,6 +142,11 @@ impl Losses {
     /// Those that are neither mended nor accepted.
     pub fn open(&self) -> impl Iterator<Item = Loss> {
         self.open.iter().copied()
+    }
+
+    /// Those that are mended or accepted.
+    pub fn closed(&self) -> impl Iterator<Item = Loss> {
+        self.closed.iter().copied()
     }
 
     pub(crate) fn is_closed(&self, loss: &Loss) -> bool {

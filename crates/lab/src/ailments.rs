@@ -10,6 +10,8 @@ use crate::serving::lab::Lab;
 const MAX_NAMED: usize = 20;
 const LOST_POLICY: &str = "it lacks changes of the lab's policy, and so answers nobody; start the \
                            other nodes, or see `spectramesh policy accept-loss --help`";
+const MARKED_LOSS: &str = "the lab is damaged: one of its nodes has heard that a restore lost something, \
+                           and this node must reach the directory to learn what";
 
 pub struct Ailment {
     pub cause: Cause,
@@ -49,6 +51,7 @@ pub fn ailments(lab: &Lab) -> Vec<Ailment> {
         }),
         status.dispute.map(disputed),
         lab.losses.complaint().borrow().as_ref().map(|text| Ailment::new(Cause::Damaged, text)),
+        status.has_open_loss.then(|| Ailment::new(Cause::Damaged, MARKED_LOSS)),
         lost_deposits(&report.lost),
         report.cannot_catch_up.clone().map(|reason| {
             Ailment::new(Cause::Stuck, "it lacks deposits, and cannot catch up")

@@ -54,7 +54,10 @@ impl DirectoryClient {
 
     /// A lab's losses, once those that it has made good are closed. For that lab and administrators.
     pub async fn losses_of(&self, lab: LabId) -> Result<Losses, DirectoryError> {
-        self.mark_open(&self.recorded_losses(lab).await?, LossMark::Found).await
+        match self.recorded_losses(lab).await? {
+            all if all.open().next().is_none() => Ok(all),
+            all => self.mark_open(&all, LossMark::Found).await,
+        }
     }
 
     /// All that the lab has ever lost, as it stands on record. Likewise.

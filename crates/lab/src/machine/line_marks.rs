@@ -49,6 +49,10 @@ pub enum Topic {
     PolicyChanged,
     /// Those of them that a curator has given up for lost.
     PolicyGivenUp,
+    /// The [losses](super::loss_marks) that some node has read in the directory.
+    LossFound,
+    /// Those of them that it has read to be mended or accepted.
+    LossEnded,
 }
 
 /// What is said on a [`Topic`]. A digest goes by its start.
@@ -68,6 +72,8 @@ impl Topic {
             Topic::LostContext(digest) => (25, digest),
             Topic::PolicyChanged => (17, Digest::default()),
             Topic::PolicyGivenUp => (18, Digest::default()),
+            Topic::LossFound => (50, Digest::default()),
+            Topic::LossEnded => (51, Digest::default()),
             Topic::Start(time) => (7, blake3::hash(&time.to_le_bytes()).into()),
         };
         let mut mark =

@@ -40,6 +40,7 @@ mod line_keeper;
 mod line_marks;
 mod lines;
 mod listing;
+mod loss_marks;
 mod lost_contexts;
 mod mark_reads;
 mod merging;
@@ -132,6 +133,7 @@ impl LabMachine {
             bars: Default::default(),
             policy: PolicyKeeper::new(boot.decisions, boot.author),
             policy_marks: Default::default(),
+            loss_marks: Default::default(),
             peers: Peers::new(boot.peers),
             silent_peer: Default::default(),
             reconciler: Default::default(),
@@ -182,6 +184,7 @@ impl LabMachine {
                 if let Some(epoch) = inventory.ledger().contexts().leap_after(losses.setbacks()) {
                     inventory.ledger_mut().take_context(&VersionedContext::of_epoch(epoch));
                 }
+                services.loss_marks.on_read(&losses, inventory.ledger_mut());
                 reconciler.losses = losses;
             }
             Event::LeaseWanted => peers.want_word(),

@@ -5,6 +5,7 @@ use super::context_mirror::ContextMirror;
 use super::directory_reconciler::DirectoryReconciler;
 use super::indexer::Indexer;
 use super::inventory::Inventory;
+use super::loss_marks::LossMarks;
 use super::peers::Peers;
 use super::policy::PolicyKeeper;
 use super::policy_marks::PolicyMarks;
@@ -19,6 +20,7 @@ pub struct Services {
     pub saver: LedgerSaver,
     pub policy: PolicyKeeper,
     pub policy_marks: PolicyMarks,
+    pub loss_marks: LossMarks,
     pub peers: Peers,
     pub silent_peer: SilentPeer,
     pub reconciler: DirectoryReconciler,

@@ -243,6 +243,7 @@ impl Upkeep {
 
 fn has_open_loss(services: &Services) -> bool {
     services.reconciler.losses.open().next().is_some()
+        || services.loss_marks.has_unread(services.inventory.ledger())
 }
 
 fn era_of(services: &Services) -> Option<EraId> {

@@ -1,12 +1,13 @@
 //! Scenes in which a lab and the directory have both gone back, and the loss has been noticed.
 
+use directory::{Loss, LossMark, Sighting};
 use spectra::{LabId, Provenance};
 use spectramesh_lab::machine::{Event, Health};
 
 use crate::disk::Disk;
 use crate::files::digest;
 use crate::two_histories::worlds;
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 
 impl World {
     /// The lab loses file 2, and all that it did `meanwhile`. Returns the disks that have it.
@@ -82,5 +83,40 @@ fn a_lab_vouches_for_nothing_while_its_loss_is_open() {
         world.accept_losses(0);
         world.run_for(ms(5000));
         assert_eq!(world.first_machine().lease().published, Some(1));
+    }
+}
+
+#[test]
+fn a_node_without_the_directory_learns_of_a_loss_and_of_its_end_from_a_peer() {
+    for mut world in worlds().filter(|world| world.nodes.len() > 1) {
+        world.start_witnesses();
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        world.save([2]);
+        for gateway in 0..world.gateways.len() {
+            world.cuts.insert((Host::Gateway(gateway), Host::Directory), world.now + ms(17_000));
+        }
+        world.go_back(backup, earlier);
+        world.start_lab();
+        assert_eq!(world.first_machine().lease().published, Some(1));
+        world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(100_000));
+        world.run_for(ms(15_000));
+        assert_eq!(world.first_machine().lease().published, None);
+        world.accept_losses(0);
+        world.run_for(ms(5000));
+        assert_eq!(world.first_machine().lease().published, Some(1));
+    }
+}
+
+#[test]
+fn a_mark_keeps_no_lab_damaged_whose_loss_the_directory_does_not_know() {
+    for mut world in worlds() {
+        world.save([1]);
+        let loss = Loss { lab: LabId(0), era: Default::default(), what: Sighting::Removal(1) };
+        world.send(0, Event::Losses([(loss, LossMark::Found)].into_iter().collect()));
+        assert_eq!(world.first_machine().lease().published, None);
+        world.run_for(ms(8000));
+        let mut running = world.nodes.iter().flat_map(|node| &node.running);
+        assert!(running.all(|it| it.machine.lease().published == Some(1)));
     }
 }
