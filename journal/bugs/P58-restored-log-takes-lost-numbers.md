@@ -11,9 +11,15 @@ The lab is then `damaged`, and its later `data_dir` no longer mends it. `/health
 
 A lone node that starts records every file without a number before it confirms, and the loss is found only after that. The fix of [K61](K61-power-cut-gives-a-lost-number-away.md) guards only losses that the directory knows already.
 
-## Leads
+## What was tried
 
-Have the node find out what the gateways have seen before it records those files. We have not tried that.
+We had the node find out what the gateways have seen before it records those files. Each gateway warned every replica of the deposits that an unconfirmed lab lacks, and the replicas kept the warnings in memory.
+A lone node with files and no ledger first left the gateways 3 s. It then got the warnings with its losses, and recorded files under those numbers only if they gave the hash that was seen.
+
+That attempt failed its own simulated test, which restores a `log/` with and without a gap, and expects each file to get its own number or none. The failure was not traced, and the attempt was left out.
+It could not have helped if no gateway that saw the deposits reaches the directory in those 3 s.
+
+Two other ways were rejected. Confirming first and recording later would let a lab be covered without saved files. Sealed records of the warnings would grow the directory for good at each ordinary restore.
 
 ## Tests
 
