@@ -1,22 +1,24 @@
 # P60: The backup that the upgrade's last step asks for knows no keepers, if it is made at once
 
-An independent tester of the operator's tools found it. It is open, and no fix has been tried.
+An independent tester of the operator's tools found it. It broke REMOVE-4 and REMOVE-8. Release 0.3.0 has no keepers.
 
-**Promise.** CHANGELOG, administrator's step 6: "Run `admin raise-level`, and then make a new backup of the directory. A restore from an earlier one
-does not wait for what other nodes remember." removals.md: "A new era opens only once half of the keepers have handed over". REMOVE-4, REMOVE-8.
+## How it showed
 
-**How it shows.** `admin raise-level && cp -r data backup`. Later `revoke-lab` and `revoke-researcher` exit with 0. That backup is restored while gateways and
-aggregators are down. The directory opens without them, the revoked lab gets a receipt (201), and `admin researchers` lists the revoked researcher.
-Nothing tells the operator that the backup is of the old kind, and it stays so for as long as it is kept.
+A script ran `admin raise-level`, and copied the directory at once. A lab was revoked later, and that backup was restored while the gateways and aggregators were down.
+The directory opened without them, and the revoked lab got a receipt. It showed in 4 runs of 4, and not after a pause of 1 s.
 
-**How often.** 4 of 4 with the copy straight after the command. With a pause of 1 s (once) or 5 s (twice) the directory waits as it should. So it takes a script.
+## Cause
 
-**Cause.** `crates/cli/src/commands/admin/raise_level.rs:37` returns when `RaiseLevel` is committed. The first panel is written only after a keeper has
-heard of the level and spoken (`crates/directory/src/replica/keepers.rs`, `due_record`). removals.md admits that "a backup from before the first panel
-knows no keepers", but no guide says that the panel comes after `raise-level` has returned. The command could wait on `KeeperCall::WhoIsUnseated`.
+The command returned when the level was committed. The first panel is written only after a keeper has heard of the level and spoken.
 
-**0.3.0** has no keepers. The script needs `SPECTRAMESH_OLD`, only to found the mesh at level 15.
+## Fix
+
+`raise-level` waits until there is a panel, and every running gateway and aggregator has a seat. It does so too if the level had risen already, so a command that was cut short can be repeated.
 
 ## Tests
 
-The probe `backup_right_after_raise_level_knows_no_keepers` is expected to fail, and its control to pass.
+The quick test of the wait is `the_wait_for_seats_needs_a_panel_with_every_keeper_that_runs`. The probe `backup_right_after_raise_level_knows_no_keepers` tests the command.
+
+## What it cost, and what is left
+
+The command takes a few seconds longer. If a running keeper has no seat after 30 s, it exits with 1, although the level has risen. The command of 0.3.0 does not wait.

@@ -19,7 +19,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U74 | [A table whose ranks count from 0 has its second-ranked matches deposited](U74-ranks-from-zero-let-second-matches-pass.md) |
 | U72 | [A PIN's matches are dropped in silence if their SpecIds are titles that end in three numbers](U72-pin-takes-a-titles-number-for-a-rank.md) |
 | P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
-| P60 | [The backup that the upgrade's last step asks for knows no keepers, if it is made at once](P60-backup-right-after-raise-level-knows-no-keepers.md) |
 | Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
@@ -718,6 +717,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S40 | [A lab that knows that it is damaged still vouches for itself](S40-damaged-lab-vouches-for-itself.md) |
 | S43 | [A node that starts during a restore of the directory forgets a confirmed block](S43-node-reads-the-policys-marks-too-early.md) |
 | S44 | [A node that starts during a restore of the directory answers by a context that was corrected](S44-node-reads-the-contexts-too-early.md) |
+| P60 | [The backup that the upgrade's last step asks for knows no keepers, if it is made at once](P60-backup-right-after-raise-level-knows-no-keepers.md) |
 | S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
 | O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |

@@ -1,12 +1,16 @@
 //! The calls that concern [keepers].
 
+use std::time::Duration;
+
 use net::Endpoint;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{DirectoryClient, out_of_turn};
 use crate::keepers::{self, Awaited, KeeperCall};
 use crate::protocol::{Reply, Request};
 use crate::{Cursor, DirectoryError, Notice};
+
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 impl DirectoryClient {
     /// Opens the era, and makes a panel of the keepers that are present. **A removal that only the
@@ -27,6 +31,25 @@ impl DirectoryClient {
             return Ok(Awaited::new());
         }
         self.ask_of_keepers(KeeperCall::WhoIsUnseated(names)).await
+    }
+
+    /// Waits until some of `all` keepers have a seat, and each of those that are `running`. A backup
+    /// then knows them. Returns those that are still awaited when `patience` ends.
+    pub async fn await_seats(
+        &self,
+        all: &Awaited,
+        running: &Awaited,
+        patience: Duration,
+    ) -> Result<Awaited, DirectoryError> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let unseated = self.unseated_among(all.clone()).await?;
+            let awaited = if unseated == *all { unseated } else { &unseated & running };
+            if awaited.is_empty() || Instant::now() >= deadline {
+                return Ok(awaited);
+            }
+            sleep(LOOK_AGAIN).await;
+        }
     }
 
     /// A keeper calls this before it stops on purpose, and goes on saving meanwhile. It takes at most a second.

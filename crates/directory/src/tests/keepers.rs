@@ -367,6 +367,20 @@ async fn a_keeper_is_unseated_until_the_panel_has_it() {
 }
 
 #[tokio::test]
+async fn the_wait_for_seats_needs_a_panel_with_every_keeper_that_runs() {
+    let cluster = Cluster::start(3, 30).await;
+    let mut mesh = Mesh { keepers: Vec::new(), admin: cluster.admin(), cluster };
+    let (admin, none) = (mesh.cluster.admin(), BTreeSet::new());
+    let [first, second] = ["keeper-0", "keeper-1"].map(|it| BTreeSet::from([it.to_owned()]));
+    let both = &first | &second;
+    assert_eq!(persist(|| admin.await_seats(&none, &none, FOR_EVER)).await, none);
+    assert_eq!(persist(|| admin.await_seats(&both, &none, Duration::ZERO)).await, both);
+    let waiting = persist(|| admin.await_seats(&both, &first, FOR_EVER));
+    assert_eq!(tokio::join!(waiting, mesh.add_keepers(1)).0, none);
+    assert_eq!(persist(|| admin.await_seats(&both, &both, Duration::ZERO)).await, second);
+}
+
+#[tokio::test]
 async fn a_power_cut_waits_for_no_keepers_that_have_taken_their_leave() {
     let mut mesh = Mesh::start(11, Duration::ZERO).await;
     let backup = mesh.back_up().await;

@@ -1,7 +1,14 @@
 //! `spectramesh admin raise-level`: the step that ends an upgrade.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use admin::{AdminFolder, NodeRelease, Releases};
 use anyhow::{Context, ensure};
+use directory::DirectoryClient;
+use net::Role;
+
+const WAIT_FOR_SEATS: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct RaiseLevel {
@@ -21,7 +28,7 @@ impl RaiseLevel {
         ensure!(level >= present, "the mesh is at level {present}, and a level never falls");
         if level == present {
             println!("The mesh is at level {level} already. Nothing was changed.");
-            return Ok(());
+            return if self.dry_run { Ok(()) } else { await_keepers(&directory, &releases).await };
         }
         let obstacles = Vec::from_iter(releases.in_the_way_of(level).into_iter().map(obstacle));
         ensure!(
@@ -40,15 +47,32 @@ impl RaiseLevel {
             );
         }
         println!("{}", left_out(&releases, level));
-        Ok(())
+        if self.dry_run { Ok(()) } else { await_keepers(&directory, &releases).await }
     }
+}
+
+/// A backup is the upgrade's next step. Its restore waits only for the keepers that it knows.
+async fn await_keepers(directory: &DirectoryClient, releases: &Releases) -> anyhow::Result<()> {
+    let roles = [Role::Gateway, Role::Aggregator].map(Role::as_str);
+    let keepers = releases.nodes.iter().filter(|node| roles.contains(&node.role));
+    let all = BTreeSet::from_iter(keepers.clone().map(|node| node.name.clone()));
+    let running = keepers.filter(|node| !node.silent).map(|node| node.name.clone()).collect();
+    let advice = "repeat this command before you back up the directory";
+    let awaited = directory.await_seats(&all, &running, WAIT_FOR_SEATS).await.context(advice)?;
+    ensure!(
+        awaited.is_empty(),
+        "a restore would not yet wait for what these nodes have saved: {}; see that they run and \
+         can write to their disks, and {advice}",
+        Vec::from_iter(awaited).join(", ")
+    );
+    Ok(())
 }
 
 fn obstacle(node: &NodeRelease) -> String {
     let NodeRelease { role, name, .. } = node;
     if !node.silent {
         format!("  {role} {name} runs {}; upgrade it", node.runs())
-    } else if *role == net::Role::Directory.as_str() {
+    } else if *role == Role::Directory.as_str() {
         format!("  {role} {name} is silent; start it, or replace it")
     } else {
         format!(
