@@ -183,11 +183,9 @@ impl Library {
         Ok(self.log.drafts.create()?)
     }
 
-    /// Writes and syncs one byte, to see whether the disk answers.
+    /// Writes and syncs one byte, to see whether the disks of the drafts and the log answer.
     pub fn try_write(&self) -> Result<(), Error> {
-        let mut file = self.temp_file()?;
-        file.append(&[0])?;
-        Ok(file.sync()?)
+        Ok(self.log.try_write()?)
     }
 
     /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that is

@@ -12,7 +12,7 @@ pub(crate) mod file;
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -164,6 +164,25 @@ impl Log {
 
     pub fn file_count(&self) -> usize {
         self.files.lock().unwrap().len()
+    }
+
+    /// A file that comes and goes can trouble a backup, so the log gets one only on a disk of its own.
+    pub fn try_write(&self) -> io::Result<()> {
+        let write = |drafts: &Arc<Drafts>| {
+            let mut file = drafts.create()?;
+            file.append(&[0])?;
+            file.sync()
+        };
+        write(&self.drafts)?;
+        // The next deposit makes a folder that is gone, but not one behind a link.
+        if !self.folder.is_symlink() && !self.folder.try_exists()? {
+            return Ok(());
+        }
+        rustix::fs::access(&self.folder, rustix::fs::Access::WRITE_OK)?;
+        if self.folder.metadata()?.dev() != self.root.join(DRAFTS_FOLDER).metadata()?.dev() {
+            write(&self.copies)?;
+        }
+        Ok(())
     }
 
     /// Makes a finished temporary file durable under its deposit's digest. `name` is the one inside it.

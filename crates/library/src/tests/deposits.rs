@@ -251,3 +251,15 @@ fn a_log_of_the_first_format_is_still_read() {
     library.install(&digest, 1).unwrap();
     assert_eq!(searchable(&library), 2);
 }
+
+#[test]
+fn a_trial_write_fails_if_the_log_alone_takes_no_file() {
+    let folder = tempdir().unwrap();
+    let (library, log) = (Library::open(folder.path()).unwrap(), folder.path().join("log"));
+    library.try_write().unwrap();
+    fs::remove_dir(&log).unwrap();
+    library.try_write().unwrap();
+    std::os::unix::fs::symlink(folder.path().join("unmounted/log"), &log).unwrap();
+    assert!(stage(&library, 1, 1).is_err());
+    assert!(library.try_write().is_err());
+}
