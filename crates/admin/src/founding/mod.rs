@@ -79,9 +79,8 @@ fn write_nodes(
     out: &Path,
 ) -> anyhow::Result<Vec<FoundedNode>> {
     let (authority, revoked) = (folder.authority()?, folder.known_revoked()?);
-    let mut certified = folder.issued_with_hosts()?;
+    let certified = folder.issued_with_hosts()?;
     let replaced = Vec::from_iter(certified.iter().flat_map(|it| it.replaces.clone()));
-    certified.retain(|it| !revoked.covers(&it.identity));
     let write = |node: &layout::Node| {
         let (machine, name) = (node.machine.clone(), node.name.clone());
         let role = match node.job {
@@ -95,10 +94,13 @@ fn write_nodes(
         hosts.dedup();
         let own =
             certified.iter().filter(|it| it.identity.name == name && it.identity.role == role);
-        let (fitting, former): (Vec<_>, Vec<_>) = own.partition(|it| {
-            !replaced.contains(&it.identity.serial)
-                && hosts.iter().all(|host| it.hosts.contains(host))
-        });
+        let fits = |key: &Issued| hosts.iter().all(|host| key.hosts.contains(host));
+        // The records of 0.3.0 do not say which keys were written over, but the node's folder does.
+        let held = serial_in(&home);
+        let holds_another = own.clone().any(|it| Some(it.identity.serial) == held && !fits(it));
+        let (fitting, former): (Vec<_>, Vec<_>) = own
+            .filter(|it| !revoked.covers(&it.identity))
+            .partition(|it| fits(it) && !holds_another && !replaced.contains(&it.identity.serial));
         let former_keys = Vec::from_iter(former.iter().map(|it| it.identity.serial));
         let has_new_key = fitting.is_empty();
         if has_new_key {
@@ -117,6 +119,12 @@ fn write_nodes(
         })
     };
     layout.nodes.iter().map(write).collect()
+}
+
+/// That of the certificate in a node's folder, which may have been taken away.
+fn serial_in(home: &Path) -> Option<u64> {
+    let certificate = std::fs::read_to_string(net::NetConfig::in_dir(home).certificate).ok()?;
+    Some(Identity::from_pem(&certificate).ok()?.serial)
 }
 
 /// Warnings of the keys and folders that an earlier description has left behind.

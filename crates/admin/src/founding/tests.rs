@@ -72,8 +72,12 @@ fn a_replica_may_move_but_not_change_its_slot() {
 
 /// Founds a mesh once for each of these: the last byte of the gateway's address, and of a replica's.
 async fn found_in_turn(steps: &[(u8, u8)]) -> Founding {
-    let (folder, mut last) = (tempfile::tempdir().unwrap(), None);
-    let [admin, file, out] = ["admin", "mesh.toml", "out"].map(|it| folder.path().join(it));
+    found_in(tempfile::tempdir().unwrap().path(), steps).await
+}
+
+async fn found_in(folder: &Path, steps: &[(u8, u8)]) -> Founding {
+    let mut last = None;
+    let [admin, file, out] = ["admin", "mesh.toml", "out"].map(|it| folder.join(it));
     for (gateway, replica) in steps {
         let text = format!(
             "registrar = '127.39.0.9'\nreplicas = 3\n[[machine]]\nhost = '127.39.0.1'\n\
@@ -99,4 +103,18 @@ async fn the_key_of_a_node_whose_name_has_changed_is_pointed_out() {
     let mut warnings = found_in_turn(&[(1, 3), (1, 4)]).await.warnings;
     warnings.retain(|it| it.contains("revoke-certificate"));
     assert!(matches!(&warnings[..], [one] if one.contains("ip-127-39-0-3-directory")));
+}
+
+#[tokio::test]
+async fn a_key_that_was_written_over_without_a_record_does_not_count_again() {
+    let folder = tempfile::tempdir().unwrap();
+    found_in(folder.path(), &[(1, 3), (2, 3)]).await;
+    let admin = AdminFolder::open(&folder.path().join("admin")).unwrap();
+    for issued in admin.issued_with_hosts().unwrap() {
+        admin.note(&Issued { replaces: Vec::new(), ..issued }).unwrap();
+    }
+    for new_keys in [1, 0] {
+        let nodes = found_in(folder.path(), &[(1, 3)]).await.nodes;
+        assert_eq!(nodes.iter().filter(|node| node.has_new_key).count(), new_keys);
+    }
 }
