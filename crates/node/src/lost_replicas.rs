@@ -15,32 +15,55 @@ use crate::enrolment;
 
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A node whose check-ins have had no reply for so long looks for the replicas.
+const LOST_AFTER: Duration = Duration::from_secs(15);
 
 /// The node's copy of the tree, which the registrar corrects if it leads to no replica.
 pub(crate) fn open_tree(node: &NodeConfig, endpoint: &Endpoint, wishes: Wishes) -> Arc<Tree> {
     let tree = Tree::open(&node.data_dir, &node.directory, wishes);
     if let Some(registrar) = node.registrar.clone() {
-        tokio::spawn(find(tree.replicas.clone(), endpoint.clone(), registrar));
+        tokio::spawn(find(tree.clone(), endpoint.clone(), registrar));
     }
     tree
 }
 
-/// Returns once another node answers as a replica, since that tells of the rest.
-async fn find(replicas: Replicas, endpoint: Endpoint, registrar: String) {
-    let mut pause = FIRST_PAUSE;
-    loop {
-        tokio::time::sleep(pause).await;
-        if reaches_another(&replicas, &endpoint).await {
-            return;
+async fn find(tree: Arc<Tree>, endpoint: Endpoint, registrar: String) {
+    let look = || async {
+        if tree.has_heard_within(LOST_AFTER) {
+            return Contact::ChecksIn;
+        }
+        if reaches_another(&tree.replicas, &endpoint).await {
+            return Contact::Reaches;
         }
         match ask(&registrar, &endpoint).await {
-            Ok(told) if replicas.learn(&told) => {
+            Ok(told) if tree.replicas.learn(&told) => {
                 tracing::info!(replicas = ?told, "the registrar has said where the replicas are");
             }
             Ok(_) => {}
             Err(error) => tracing::debug!(%error, "cannot ask the registrar for the replicas"),
         }
-        pause = LONGEST_PAUSE.min(2 * pause);
+        Contact::Lost
+    };
+    keep_looking(endpoint.identity().role, look).await;
+}
+
+enum Contact {
+    ChecksIn,
+    /// Another node answers as a replica, and will tell of the rest.
+    Reaches,
+    Lost,
+}
+
+/// A node can miss all moves while it is paused or cut off. A replica cannot, since its own restarts it.
+async fn keep_looking<Look: Future<Output = Contact>>(role: Role, look: impl Fn() -> Look) {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        tokio::time::sleep(pause).await;
+        pause = match look().await {
+            Contact::ChecksIn => FIRST_PAUSE,
+            Contact::Reaches if role == Role::Directory => return,
+            Contact::Reaches | Contact::Lost => LONGEST_PAUSE.min(2 * pause),
+        };
     }
 }
 
@@ -69,4 +92,25 @@ async fn ask(registrar: &str, endpoint: &Endpoint) -> anyhow::Result<OwnAddresse
 async fn answers(addresses: &[String], endpoint: &Endpoint) -> bool {
     let outcome = endpoint.for_hearing().dial_any(addresses, Service::Directory).await;
     matches!(outcome, Ok(_) | Err(NetError::Refused(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_has_reached_a_replica_goes_on_looking() {
+        for (role, wanted) in [(Role::Lab, 4), (Role::Directory, 1)] {
+            let looks = Cell::new(0);
+            let look = || {
+                looks.set(looks.get() + 1);
+                ready(Contact::Reaches)
+            };
+            let _ = tokio::time::timeout(Duration::from_secs(45), keep_looking(role, look)).await;
+            assert_eq!(looks.get(), wanted);
+        }
+    }
 }

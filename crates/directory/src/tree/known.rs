@@ -31,6 +31,7 @@ pub(super) struct State {
     pub plan: Plan,
     is_draining: bool,
     digest: u64,
+    heard_at: Option<Instant>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -72,7 +73,13 @@ impl Tree {
         let (saved, bytes) = Saved::read(&path);
         let replicas = saved.replicas_beside(directory);
         let (learnt, plan) = (saved.aggregators, Plan::new(Instant::now()));
-        let state = Mutex::new(State { learnt, plan, is_draining: saved.is_draining, digest: 0 });
+        let state = Mutex::new(State {
+            learnt,
+            plan,
+            is_draining: saved.is_draining,
+            digest: 0,
+            heard_at: None,
+        });
         let (changed, unsaved) = Default::default();
         let tree = Arc::new(Tree { replicas, wishes, state, changed, unsaved });
         tokio::spawn(tree.clone().save_forever(path, bytes));
@@ -88,7 +95,9 @@ impl Tree {
 
     /// For the reply.
     pub fn hear(&self, news: &TreeNews) {
-        let (State { learnt, plan, digest, .. }, now) = (&mut *self.state(), Instant::now());
+        let (State { learnt, plan, digest, heard_at, .. }, now) =
+            (&mut *self.state(), Instant::now());
+        *heard_at = Some(now);
         let mut has_learnt = learnt.forget_the_long_silent(now);
         if let Some(chart) = &news.chart {
             self.replicas.learn(&chart.replicas);
@@ -109,6 +118,11 @@ impl Tree {
         if has_learnt {
             self.unsaved.notify_one();
         }
+    }
+
+    /// Whether a check-in has had its reply so lately.
+    pub fn has_heard_within(&self, time: Duration) -> bool {
+        self.state().heard_at.is_some_and(|at| at.elapsed() < time)
     }
 
     pub(super) fn note_name(&self, listed: &str, name: &str) {
