@@ -27,7 +27,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
 | K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
-| O25 | [A restored registrar tells restored replicas their old addresses](O25-restored-registrar-tells-old-addresses.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
@@ -718,6 +717,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O22 | [A lab whose `log/` alone takes no writes is called well](O22-trial-write-misses-the-disk-of-the-log.md) |
 | O23 | [`admin found` keeps a key that 0.3.0 wrote over](O23-found-keeps-a-key-that-0-3-0-overwrote.md) |
 | O20 | [A node that was paused while all replicas moved does not find them](O20-paused-node-loses-the-moved-replicas.md) |
+| O25 | [A restored registrar tells restored replicas their old addresses](O25-restored-registrar-tells-old-addresses.md) |
 | S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
 | O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |

@@ -85,7 +85,7 @@ impl Registrar {
     ) -> SignReply {
         let _call = self.calls.lock().await.begin(caller.serial)?;
         if caller.role != Role::Guest && application.request == WHERE_ARE_THE_REPLICAS {
-            return Ok(serde_json::json!(self.folder.replicas.learnt()).to_string());
+            return Ok(serde_json::json!(self.folder.replicas.candidates()).to_string());
         }
         let certificate = match caller.role {
             Role::Guest => self.admit(&caller, &application.request).await,

@@ -81,12 +81,24 @@ async fn reaches_another(replicas: &Replicas, endpoint: &Endpoint) -> bool {
 /// The registrar's folder may be an old backup too, so only an address that answers counts.
 async fn ask(registrar: &str, endpoint: &Endpoint) -> anyhow::Result<OwnAddresses> {
     let reply = enrolment::apply(endpoint, registrar, WHERE_ARE_THE_REPLICAS.to_owned()).await?;
-    let told: OwnAddresses = serde_json::from_str(&reply)?;
-    let tried = told.into_iter().map(|address| async {
-        let address = address?;
-        answers(std::slice::from_ref(&address), endpoint).await.then_some(address)
+    let told = serde_json::from_str(&reply)?;
+    Ok(choose(told, |address| async { answers(&[address], endpoint).await }).await)
+}
+
+/// Of each slot's [`Replicas::candidates`], the last that answers: the first may be the registrar's tunnel.
+async fn choose<Answers: Future<Output = bool>>(
+    told: Vec<Vec<String>>,
+    answers: impl Fn(String) -> Answers,
+) -> OwnAddresses {
+    let tried = told.into_iter().map(|candidates| async {
+        for address in candidates.into_iter().rev() {
+            if answers(address.clone()).await {
+                return Some(address);
+            }
+        }
+        None
     });
-    Ok(join_all(tried).await)
+    join_all(tried).await
 }
 
 async fn answers(addresses: &[String], endpoint: &Endpoint) -> bool {
@@ -112,5 +124,13 @@ mod tests {
             let _ = tokio::time::timeout(Duration::from_secs(45), keep_looking(role, look)).await;
             assert_eq!(looks.get(), wanted);
         }
+    }
+
+    #[tokio::test]
+    async fn an_address_that_the_registrar_lists_counts_if_the_learnt_one_is_dead() {
+        let replicas = Replicas::from(&["corrected", "tunnel", "dead-1"].map(String::from));
+        replicas.learn(&["dead-2", "own", "dead-3"].map(|it| Some(it.to_owned())));
+        let chosen = choose(replicas.candidates(), |it| ready(!it.starts_with("dead"))).await;
+        assert_eq!(chosen, [Some("corrected".into()), Some("own".into()), None]);
     }
 }
