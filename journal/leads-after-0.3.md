@@ -86,3 +86,15 @@ Each was seen at most once, or only read.
 - `--fixed-modification SILAC@K` still gives methionine's label. Decoys written as `['DECOY_P1']` are saved.
 - `variants.tsv` has no coverage, and the TSV of a search with `--after` does not say that deposits were skipped.
 - Nobody has tried over 65,536 retirements, a restored clone of a lab beside the original, or a power cut that undoes a rename.
+
+## From the last fixes of the operator's tools
+
+None of these has been tried.
+
+- `--run` may accept a wrong name.
+- The contact from `invite --replace --contact` may be lost after a restore.
+- `join` with a `--replace` invitation, on a folder from before the lab grew, may give receipts from one disk (`require_peers`).
+- A suspension that was lifted may return at a gateway on an old disk.
+- In a lab of mixed releases, the same file sent twice may get a misleading 503.
+- `replace=N` may get a misleading 409 if that deposit has just been replaced.
+- The directory's error `Overtaken` maps to 403.
