@@ -85,6 +85,9 @@ pub struct Removals {
     /// How many deposits the node has, with those that await their numbers.
     #[serde(default)]
     pub deposits: u32,
+    /// How often a curator has kept a deposit, by sending its own reading with `replace`.
+    #[serde(default)]
+    pub kept: u32,
     /// The node's time, in seconds since 1970.
     pub now: i64,
 }
@@ -94,7 +97,8 @@ impl Removals {
     pub const NONE: &str = "0";
 }
 
-/// The header that has a [`Removals::tag`], and perhaps a slash and [`Removals::deposits`].
+/// The header that has a [`Removals::tag`], and perhaps [`Removals::deposits`] and
+/// [`Removals::kept`], each after a slash.
 pub const SEEN: &str = "spectramesh-seen";
 /// The header that names an upload, so that its sender can ask how much of it has come.
 pub const UPLOAD: &str = "spectramesh-upload";

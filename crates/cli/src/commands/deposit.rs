@@ -118,13 +118,13 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// So that a copy of the upload which arrives late replaces no reading that was saved after this.
+/// So that a copy of the upload which arrives late replaces no reading that was saved or kept after this.
 async fn with_deposits_so_far(
     tag: Option<String>,
     lab: &client::Lab,
 ) -> Result<Option<String>, client::Error> {
     match lab.removals().await {
-        Ok(now) => Ok(Some(format!("{}/{}", tag.unwrap_or(now.tag), now.deposits))),
+        Ok(now) => Ok(Some(format!("{}/{}/{}", tag.unwrap_or(now.tag), now.deposits, now.kept))),
         // A lab of 0.3.0.
         Err(client::Error::Rejected(problem)) if problem.status == 404 => Ok(tag),
         Err(error) => Err(error),

@@ -92,6 +92,23 @@ impl Curator {
         Http::default().delete(&url, &self.token, TIMEOUT).await.unwrap().status
     }
 
+    /// Tries once, with a `header` of its own. The `line` has the method and the path.
+    pub async fn status_with(&self, line: &str, header: &str, body: &[u8]) -> u16 {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let address = self.url.trim_start_matches("http://");
+        let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        let head = format!(
+            "{line} HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer {}\r\n{header}\r\n\
+             Content-Length: {}\r\n\r\n",
+            self.token,
+            body.len()
+        );
+        socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+        let mut start = [0; "HTTP/1.1 200".len()];
+        socket.read_exact(&mut start).await.unwrap();
+        String::from_utf8_lossy(&start["HTTP/1.1 ".len()..]).parse().unwrap()
+    }
+
     /// Accepts each loss as soon as it is known, until the test ends.
     pub fn keep_accepting_losses(&self) {
         let client = self.client();

@@ -179,3 +179,20 @@ async fn a_replacement_gets_its_receipt_only_by_withdrawing_what_was_sent_again_
     let deposits = first.list().await.deposits;
     assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.withdrawn)), [true, false]);
 }
+
+#[tokio::test]
+async fn a_late_replacement_spares_a_deposit_that_was_kept_since_it_was_sent() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, longer) = (lab.curator(LAB), [file(1), file(2)].concat());
+    curator.deposit(1).await;
+    let before = curator.client().removals().await.unwrap();
+    assert_eq!(curator.save("name=1.mgf&replace=1", file(1)).await.deposit, 1);
+    let after = curator.client().removals().await.unwrap();
+    for (api::Removals { tag, deposits, kept, .. }, status) in [(before, 409), (after, 201)] {
+        let seen = format!("{}: {tag}/{deposits}/{kept}", api::SEEN);
+        let line = "POST /v1/deposits?name=1.mgf&replace=1";
+        assert_eq!(curator.status_with(line, &seen, &longer).await, status);
+        assert_eq!(curator.list().await.deposits[0].withdrawn, status == 201);
+        assert_eq!(log_file(&lab.data(LAB), &longer).exists(), status == 201);
+    }
+}

@@ -122,11 +122,13 @@ pub async fn deposit(
     let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
     let is_by_command = header("user-agent").is_some_and(|it| it.starts_with("spectramesh/"));
     let seen = header(api::SEEN);
-    let mut seen = seen.iter().flat_map(|it| it.splitn(2, '/'));
-    let (seen, seen_deposits) = (seen.next().map(String::from), seen.next().map(str::parse));
-    let seen_deposits = seen_deposits.transpose().map_err(|_| {
-        Problem::bad_request("SpectraMesh-Seen takes TAG or TAG/DEPOSITS, from /v1/removals")
-    })?;
+    let mut seen = seen.iter().flat_map(|it| it.splitn(3, '/'));
+    let tag = seen.next().map(String::from);
+    let mut count = || {
+        let wrong = "SpectraMesh-Seen takes TAG[/DEPOSITS[/KEPT]], from /v1/removals";
+        seen.next().map(str::parse::<u32>).transpose().map_err(|_| Problem::bad_request(wrong))
+    };
+    let (seen, seen_deposits, seen_kept) = (tag, count()?, count()?);
     let measured_at = header(api::MEASURED_AT).map(|it| it.parse()).transpose().map_err(|_| {
         Problem::bad_request("SpectraMesh-Measured-At takes whole seconds since 1970")
     })?;
@@ -165,6 +167,7 @@ pub async fn deposit(
             is_by_command,
             seen,
             seen_deposits,
+            seen_kept,
             measured_at,
             answer,
             revival,
@@ -231,7 +234,8 @@ pub async fn removals(
     // The same exchange brings the peers' withdrawals.
     api.driver.request(Request::HearPolicies).await?;
     let (tag, deposits) = api.driver.query(|it| (it.removals_tag(), it.deposits_so_far()));
-    Ok(Json(api::Removals { tag, deposits, now: now() }))
+    let kept = api.driver.query(|it| it.kept_so_far());
+    Ok(Json(api::Removals { tag, deposits, kept, now: now() }))
 }
 
 pub async fn leave(

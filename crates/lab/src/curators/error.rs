@@ -139,7 +139,7 @@ impl From<Refusal> for Problem {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
             Refusal::Replaced(..) | Refusal::LineClosed | Refusal::Withheld => StatusCode::CONFLICT,
-            Refusal::RivalStays(..) => StatusCode::CONFLICT,
+            Refusal::RivalStays(..) | Refusal::KeptSince(_) => StatusCode::CONFLICT,
             Refusal::NotThatDispute(_) | Refusal::NoDispute(_) => StatusCode::CONFLICT,
             Refusal::ContextMoved(..) | Refusal::ContextLost => StatusCode::CONFLICT,
             Refusal::ContextChanged(_) => StatusCode::PRECONDITION_FAILED,

@@ -30,8 +30,9 @@ impl Staged {
         let deposit = (digest, request.provenance(replaces));
         let save_context = || {
             if let Some(name) = deposit.1.replaces {
-                let marking = request.context.driver.request(Request::MeanToReplace(digest, name));
-                tokio::runtime::Handle::current().block_on(marking)?;
+                let marking = Request::MeanToReplace(digest, name, request.seen_kept);
+                tokio::runtime::Handle::current()
+                    .block_on(request.context.driver.request(marking))?;
             }
             Ok(request.context.save_before_file(digest, replaces.zip(deposit.1.replaces))?)
         };

@@ -39,6 +39,7 @@ pub struct DepositRequest {
     /// See [`api::SEEN`].
     pub seen: Option<String>,
     pub seen_deposits: Option<u32>,
+    pub seen_kept: Option<u32>,
     /// See [`api::MEASURED_AT`].
     pub measured_at: Option<i64>,
     pub answer: Answer,

@@ -40,7 +40,7 @@ pub async fn save(
     arrival: &Arrival,
 ) -> Result<(DepositReceipt, bool), DepositError> {
     let (driver, given) = (&api.driver, request.context.clone());
-    let may_replace = request.answer.replace.is_some();
+    let (may_replace, seen_kept) = (request.answer.replace.is_some(), request.seen_kept);
     if request.only_new {
         let began = Instant::now();
         let waiting = timeout(WAIT_FOR_UPLOADS, arrival.await_earlier_ones());
@@ -64,13 +64,14 @@ pub async fn save(
     if let Some(start) = wrong_start {
         driver.request(Request::NoteStart { start, deposit: digest }).await?;
     }
-    if may_replace && !is_new {
-        driver.request(Request::Keep(digest)).await?;
-    }
     let (spectra, provenance) = (manifest.spectra, manifest.provenance);
     // 0.3.0 may have saved the file, and left no word of what its curator meant.
     if let Some(name) = provenance.replaces.filter(|_| may_replace) {
-        driver.request(Request::MeanToReplace(digest, name)).await?;
+        driver.request(Request::MeanToReplace(digest, name, seen_kept)).await?;
+    }
+    // Only now, since it changes the count that the sender has seen.
+    if may_replace && !is_new {
+        driver.request(Request::Keep(digest)).await?;
     }
     let described = driver.storage().describe(digest, manifest);
     // Each takes three round trips to the directory, and the context needs only the first to be over.

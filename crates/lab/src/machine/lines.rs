@@ -212,6 +212,23 @@ impl<'a> LinesOf<'a> {
             && !self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled)
     }
 
+    /// See [`api::Removals::kept`].
+    pub fn times_kept(self) -> u32 {
+        let notes = |it: &RecordedDeposit| self.ledger.notes_on(Topic::Kept(it.digest)).count();
+        self.ledger.records_after(0).map(notes).sum::<usize>() as u32
+    }
+
+    /// The deposit that `new` names, if a curator may have kept it since its sender had `seen` that count.
+    pub fn kept_unseen(
+        self,
+        new: Digest,
+        replaces: ShortDigest,
+        seen: Option<u32>,
+    ) -> Option<&'a RecordedDeposit> {
+        let (seen, old) = (seen?, self.named_by(new, replaces)?);
+        (self.was_kept_after(old, new) && self.times_kept() != seen).then_some(old)
+    }
+
     /// Its predecessor, if it is known to have taken over from that.
     pub fn taken_over_by(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
         self.predecessor(new).filter(|old| self.takes_over(new, old))

@@ -93,6 +93,11 @@ impl LabMachine {
         inventory.ledger().count() + inventory.uncommitted().len() as u32
     }
 
+    /// See [`api::Removals::kept`].
+    pub fn kept_so_far(&self) -> u32 {
+        self.services.inventory.lines().times_kept()
+    }
+
     /// The directory's era, and whether the lab's numbers were given anew, as of the latest read.
     pub fn numbering(&self) -> (directory::Era, bool) {
         self.services.reconciler.numbering()

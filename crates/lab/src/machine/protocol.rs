@@ -29,8 +29,9 @@ pub enum Request {
     /// Would the node take a deposit now? It is asked before any of the file is read.
     Admit,
     /// Saves that the file with this digest is meant to replace a deposit, so that the lab can finish
-    /// that alone. With what its provenance has in `replaces`.
-    MeanToReplace(Digest, ShortDigest),
+    /// that alone. With what its provenance has in `replaces`, and the [count of kept
+    /// deposits](api::Removals::kept) that its sender had seen, if that is known.
+    MeanToReplace(Digest, ShortDigest, Option<u32>),
     /// Confirms that no replacement which was sent before may withdraw this deposit.
     Keep(Digest),
     /// Saves that these sources get the receipt of a deposit that was made of others.

@@ -39,6 +39,11 @@ pub enum Refusal {
     #[error("another reading of this run is just being published; try again")]
     BeingReplaced,
     #[error(
+        "a curator may have chosen to keep deposit {0} since this upload was sent, so it was not \
+         replaced. Repeat the command if you still want to replace it"
+    )]
+    KeptSince(u32),
+    #[error(
         "another of the lab's nodes is taking a deposit, and this file may be a copy of it; try again"
     )]
     PeerIsSaving,

@@ -32,7 +32,7 @@ impl World {
 
     fn replace(&mut self, name: ShortDigest, file: u8) {
         let provenance = Provenance { replaces: Some(name), ..Default::default() };
-        self.request(0, Request::MeanToReplace(digest(file), name), |_, _| ());
+        self.request(0, Request::MeanToReplace(digest(file), name, None), |_, _| ());
         self.store_file(0, (digest(file), provenance), move |world, _| {
             let deposit = Request::Deposit(describe_as(digest(file), provenance));
             world.request(0, deposit, |_, outcome| assert!(outcome.is_ok(), "{outcome:?}"));

@@ -30,7 +30,7 @@ impl World {
     }
 
     pub fn mean_to_replace(&mut self, file: Digest) {
-        self.request(0, Request::MeanToReplace(file, shorten(&digest(1))), |_, _| ());
+        self.request(0, Request::MeanToReplace(file, shorten(&digest(1)), None), |_, _| ());
         self.run_for(ms(3000));
     }
 
@@ -143,12 +143,16 @@ fn peers_finish_a_replacement_by_other_files_if_its_node_dies_as_soon_as_they_ha
     for mut world in worlds().filter(|world| world.nodes.len() == 3) {
         world.save([1]);
         world.promises[0].asked_to_withdraw.insert(digest(1));
-        world.request(0, Request::MeanToReplace(digest(2), shorten(&digest(1))), |world, _| {
-            world.store_file(0, (digest(2), of_a_replacement()), |world, _| {
-                let deposit = describe_as(digest(2), of_a_replacement());
-                world.request(0, Request::Deposit(deposit), |_, _| ());
-            });
-        });
+        world.request(
+            0,
+            Request::MeanToReplace(digest(2), shorten(&digest(1)), None),
+            |world, _| {
+                world.store_file(0, (digest(2), of_a_replacement()), |world, _| {
+                    let deposit = describe_as(digest(2), of_a_replacement());
+                    world.request(0, Request::Deposit(deposit), |_, _| ());
+                });
+            },
+        );
         world.run_until(|it| it.nodes[1..].iter().any(|it| it.disk.files.contains_key(&digest(2))));
         world.stop_node(0, false);
         world.run_for(ms(120_000));
@@ -207,6 +211,26 @@ fn a_deposit_that_was_kept_since_is_withdrawn_only_if_its_replacement_is_sent_ag
         assert_eq!(world.first_machine().report().half_replaced, [(1, 2)]);
         world.mean_to_replace(digest(2));
         assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
+#[test]
+fn a_replacement_overrules_no_keeping_that_its_sender_has_not_seen() {
+    for mut world in worlds() {
+        let send = |world: &mut World, seen, expected: Option<Refusal>| {
+            let request = Request::MeanToReplace(digest(2), shorten(&digest(1)), Some(seen));
+            world.request(0, request, move |_, outcome| assert_eq!(outcome.err(), expected));
+            world.run_for(ms(3000));
+        };
+        world.save([1]);
+        world.keep_first_deposit();
+        world.find_replacement(digest(2), None);
+        send(&mut world, 0, Some(Refusal::KeptSince(1)));
+        assert_eq!(world.published(), (2, vec![]));
+        send(&mut world, 1, None);
+        assert_eq!(world.published(), (2, vec![1]));
+        // A repeat has nothing left to overrule.
+        send(&mut world, 0, None);
     }
 }
 
@@ -303,7 +327,7 @@ fn a_barred_replacement_leaves_the_context_of_a_revival_alone() {
         let given = DepositContext::decode("mouse").unwrap();
         for (name, context) in [(revival, given.clone()), (shorten(&old), Default::default())] {
             let subject = ContextOf::Replacement { new, old, name, emptied: Vec::new() };
-            world.request(0, Request::MeanToReplace(new, name), |_, _| ());
+            world.request(0, Request::MeanToReplace(new, name, None), |_, _| ());
             world.request(0, Request::SetContext(subject, context), |_, _| ());
             world.run_for(ms(2000));
             assert_eq!(world.first_machine().context_of(&new).unwrap().context, given);

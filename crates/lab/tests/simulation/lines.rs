@@ -105,7 +105,7 @@ impl World {
             world.after(parsing, Host::Node(node), move |world| match provenance.replaces {
                 Some(name) => world.request(
                     node,
-                    Request::MeanToReplace(digest, name),
+                    Request::MeanToReplace(digest, name, None),
                     move |world, saved| saved.into_iter().for_each(|_| keep(world)),
                 ),
                 None => keep(world),

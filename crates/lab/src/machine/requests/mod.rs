@@ -36,6 +36,7 @@ use super::turn::Turn;
 enum Progress {
     Admission(Admission),
     Marking(Ticket),
+    Refused(Refusal),
     PeerUploads(PeerUploads),
     Keeping(Keeping),
     Commit(Commit),
@@ -67,9 +68,14 @@ impl Requests {
     ) {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
-            Request::MeanToReplace(digest, replaces) => {
-                mean_to_replace(digest, replaces, &mut services.inventory);
-                Progress::Marking(services.saver.ticket(services.inventory.ledger()))
+            Request::MeanToReplace(digest, replaces, seen) => {
+                match services.inventory.lines().kept_unseen(digest, replaces, seen) {
+                    Some(old) => Progress::Refused(Refusal::KeptSince(old.number)),
+                    None => {
+                        mean_to_replace(digest, replaces, &mut services.inventory);
+                        Progress::Marking(services.saver.ticket(services.inventory.ledger()))
+                    }
+                }
             }
             Request::Keep(digest) => Progress::Keeping(Keeping::begin(digest, services, turn)),
             Request::NoteSources { sources, deposit } => {
@@ -128,6 +134,7 @@ impl Requests {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
                 Progress::Marking(saved) => (services.saver.outcome(*saved))
                     .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
+                Progress::Refused(refusal) => Some(Err(refusal.clone())),
                 Progress::PeerUploads(uploads) => uploads.step(services, turn).map(done),
                 Progress::Keeping(keeping) => keeping.step(services, turn).map(done),
                 Progress::Commit(commit) => {
