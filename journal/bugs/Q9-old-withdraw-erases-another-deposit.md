@@ -1,8 +1,8 @@
-# Q9: `withdraw N --yes` of 0.3.0 erases another file after a restore
+# Q9: `withdraw N --yes` of 0.3.0 erased another file after a restore
 
-An independent tester of the fixes for eras and numbers found it. It is a gap in [the fix of K1](K1-bare-number-removes-another-deposit.md). It is open.
+An independent tester of the fixes for eras and numbers found it. It is a gap in [the fix of K1](K1-bare-number-removes-another-deposit.md).
 
-## How it shows
+## How it showed
 
 All disks have gone back, and another file has got the number. The old command erases that file.
 
@@ -10,10 +10,28 @@ All disks have gone back, and another file has got the number. The old command e
 
 It takes the digest from the lab's present list, and does not know `first_in_doubt`.
 
-## Leads
+## Fix
 
-The lab could list itself as `renumbered` to a command that states that release.
+That command waits only 5 s for the list if it has numbers and `--yes`, and then sends the bare numbers. Otherwise it waits 15 s.
+So a lab sends a list with a number in doubt to a `User-Agent` of 0.3.0 only after 7 s (`lab/curators/bare_numbers.rs`).
+As with the new command, a number in doubt is then refused, and an earlier number, a digest and a yes at a terminal are taken.
+
+We worked through two plainer ways, and built neither. Each would stop ordinary work after a mere restart of a whole mesh.
+
+| Option | Why not |
+|---|---|
+| List the lab as `renumbered` to that command | `lab watch` of 0.3.0 asks for the same list. It would hold each file that states no later start, for good |
+| Refuse its `DELETE` of a number in doubt | A withdrawal by digest sends the very same request |
+
+## Limits
+
+The guard rests on the old command's timer, so one that is suspended during those 7 s may still read the list. A proxy must pass the `User-Agent` on.
+`lab context N` of 0.3.0 is not guarded. It prints the deposit's name, and can be undone.
 
 ## Tests
 
-The probe `old_withdraw_erases_another_deposit` is expected to fail, and its control to pass.
+`a_number_given_after_all_were_down_needs_its_digest_and_an_earlier_one_does_not` in `custody/renumbering.rs`, and the probe `old_withdraw_erases_another_deposit`.
+
+## Cost
+
+At a lab with a number in doubt, `withdraw`, a correction by `lab context` and each file of `lab watch` take up to 7 s longer with the command of 0.3.0.

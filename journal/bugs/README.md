@@ -19,7 +19,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U74 | [A table whose ranks count from 0 has its second-ranked matches deposited](U74-ranks-from-zero-let-second-matches-pass.md) |
 | U72 | [A PIN's matches are dropped in silence if their SpecIds are titles that end in three numbers](U72-pin-takes-a-titles-number-for-a-rank.md) |
 | P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
-| Q9 | [`withdraw N --yes` of 0.3.0 erases another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
@@ -32,7 +31,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| G21 | [A late `--replace` erases the deposit that its curator has since confirmed](G21-late-replace-erases-a-kept-deposit.md) |
 | P58 | [A restored `log/` gives its files other deposits' numbers](P58-restored-log-takes-lost-numbers.md) |
 | G24 | [A node that was taken out of `peers`, and reaches no directory, answers with an old context](G24-cut-off-node-vouches-for-an-old-context.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
@@ -504,6 +502,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J31 | [A filter for `malaria` missed `malaria (ICD10CM:B54)`](J31-unlisted-term-hides-its-name.md) |
 | J32 | [One q-value of 512 or Inf refused a sound table](J32-one-placeholder-q-value-refuses-a-table.md) |
 | Q8 | [A withdrawal by number got a false 404 after a restore](Q8-withdrawal-of-a-saved-number-gets-404.md) |
+| Q9 | [`withdraw N --yes` of 0.3.0 erased another file after a restore](Q9-old-withdraw-erases-another-deposit.md) |
 | Q12 | [After two restores, `--after` skipped a deposit of a lab that was cut off](Q12-after-trusts-an-unconfirmed-renumbered-lab.md) |
 | K94 | [`admin invite` overwrote an invitation that a restored folder had forgotten](K94-invite-overwrites-a-forgotten-invitation.md) |
 | V12 | [An administrator's command gave up at a replica of a minority](V12-command-gives-up-at-a-minority.md) |
@@ -703,6 +702,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
 | G17 | [A `--replace` that a proxy delivers late withdraws a later reading that has a receipt](G17-late-replace-withdraws-a-later-reading.md) |
 | G20 | [The loser of two racing `--replace` commands can never deposit its files](G20-outrun-replacement-is-barred.md) |
+| G21 | [A late `--replace` erased the deposit that its curator had since confirmed](G21-late-replace-erases-a-kept-deposit.md) |
 | G22 | [A `--replace=N` that is still retrying brings a retired run back](G22-retried-replacement-revives-a-retired-run.md) |
 | G23 | [`--replace=N` just after a retirement is sometimes refused, with a false reason](G23-replace-after-a-retirement-is-refused.md) |
 | G18 | [An index that outlasts a restore gives another reading's peptides](G18-index-of-another-reading-outlasts-a-restore.md) |

@@ -17,6 +17,7 @@ use directory::MAX_DEPOSIT_NAME;
 use serde::Deserialize;
 use spectra::Revision;
 
+use super::bare_numbers;
 use super::context::{CuratorApi, deposit_named, parameters};
 use super::given_context::GivenContext;
 use super::parse::{Conversion, DepositRequest};
@@ -261,6 +262,7 @@ pub async fn list(
     headers: HeaderMap,
 ) -> Result<axum::response::Response, Problem> {
     api.authorize(&headers)?;
+    let arrived = tokio::time::Instant::now();
     let (unsettled, first_in_doubt) = if parameters(query)?.confirmed {
         let caught_up = api.driver.request(Request::CatchUp).await?;
         let first_in_doubt = api.bare_numbers.in_doubt().await?.map(|all| all.start);
@@ -276,10 +278,12 @@ pub async fn list(
     // A year's list takes seconds to write, and this thread also serves the searches.
     let own = api.clone();
     let writing = move |_: &_| {
-        whole_list(&own)
-            .map(|list| Json(DepositList { unsettled, first_in_doubt, ..list }).into_response())
+        let list = DepositList { unsettled, first_in_doubt, ..whole_list(&own)? };
+        Ok::<_, Refusal>((bare_numbers::delay_of(&list, &headers), Json(list).into_response()))
     };
-    Ok(api.driver.storage().blocking(writing).await?)
+    let (delay, response) = api.driver.storage().blocking(writing).await?;
+    tokio::time::sleep_until(arrived + delay).await;
+    Ok(response)
 }
 
 fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
