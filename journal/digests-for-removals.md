@@ -45,7 +45,7 @@ after each era a lab's later numbers are in doubt, until a node whose process ou
 
 ## Limits
 
-- Below level 16 there is only the mark.
+- Below level 16, and at a lab of 0.3.0, there is only the mark ([Q11](bugs/Q11-level-16-leaves-earlier-numbers-unguarded.md)). A backup of level 15 notes its doubts when it is given the level back.
 - A node that kept running vouches by what it has seen. If it was cut off from the lost deposits, and every node that saw them went back, it is wrong ([K56](bugs/K56-loss-that-no-gateway-saw.md)).
 - A lab that the backup does not know has no doubt.
 

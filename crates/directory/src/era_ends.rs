@@ -28,6 +28,10 @@ impl EraEnds {
         counts.for_each(|published| *published = count.min(*published));
     }
 
+    pub(crate) fn latest(&self) -> Option<&BTreeMap<String, u32>> {
+        self.0.back().map(|(_, published)| published)
+    }
+
     /// The counts with which an era began that has ended, or else is the current one.
     pub fn before(&self, era: Era) -> Option<&BTreeMap<String, u32>> {
         self.0.iter().take_while(|(ended, _)| *ended != era).last().map(|(_, published)| published)

@@ -76,7 +76,7 @@ impl Core {
             }
             Request::NumbersInDoubt => {
                 let lab = lab_of(caller)?;
-                self.catch_up().await?;
+                self.catch_up_on_doubts().await?;
                 Ok(Reply::NumbersInDoubt(self.machine.read().state.numbers_in_doubt(lab)))
             }
             Request::EraEnds => {

@@ -11,18 +11,35 @@ use net::Level;
 use spectra::LabId;
 
 use super::State;
-use crate::Era;
+use crate::{Era, Revocation};
 
 /// For each lab, the deposits that it had published when its doubt began, and the revision of then.
 pub type NumberDoubts = BTreeMap<LabId, (u32, u64)>;
 
 impl State {
     /// Below that level nobody could vouch.
+    pub fn keeps_doubts(&self) -> bool {
+        self.level() >= Level::SECOND
+    }
+
+    /// Those that were not published when the latest era ended.
     pub(super) fn doubt_later_numbers(&mut self) {
-        if self.level() >= Level::SECOND {
-            for (id, lab) in &self.labs {
-                self.number_doubts.entry(*id).or_insert((lab.published, self.revision));
+        let Some(published) = self.era_ends.latest().filter(|_| self.keeps_doubts()) else {
+            return;
+        };
+        for (id, lab) in &self.labs {
+            if let Some(count) = published.get(&lab.name) {
+                self.number_doubts.entry(*id).or_insert((*count, self.revision));
             }
+        }
+    }
+
+    /// If the level is among them, this state is of a backup that could note no doubt when its era ended.
+    pub(super) fn revoke_again(&mut self, all: Vec<Revocation>) {
+        let kept_doubts = self.keeps_doubts();
+        all.into_iter().for_each(|one| self.revoke(one));
+        if !kept_doubts {
+            self.doubt_later_numbers();
         }
     }
 

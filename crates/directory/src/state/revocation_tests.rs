@@ -152,3 +152,23 @@ fn a_command_is_not_refused_for_a_change_to_something_else() {
     let others = [add_lab(1), set_suspended(1, true), set_member(false)];
     after(&after(&before, others), [Command::Amend { read: before.cursor(), amendment }]);
 }
+
+#[test]
+fn a_level_that_is_given_back_puts_the_numbers_since_the_restore_in_doubt() {
+    let record = |digest| {
+        let (name, bins) = Default::default();
+        let deposit = NewDeposit { digest: [digest; 32], name, reading: Reading::of(1), bins };
+        Command::RecordDeposit { lab: LabId(0), deposit }
+    };
+    let backup = after(&backup(), [record(1)]);
+    let lost = after(&backup, [Command::RaiseLevel(net::Level::SECOND), record(2)]);
+    assert_eq!(lost.numbers_in_doubt(LabId(0)), None);
+
+    let mut restored = after(&backup, [record(3)]);
+    give_back(&mut restored, heard(&lost));
+    assert_eq!(restored.numbers_in_doubt(LabId(0)), Some(2..3));
+    let (since, era) = (backup.cursor().era, restored.cursor().era);
+    restored.apply(Command::Vouch { since, era, labs: vec![LabId(0)] }).unwrap();
+    give_back(&mut restored, heard(&lost));
+    assert_eq!(restored.numbers_in_doubt(LabId(0)), None);
+}
