@@ -84,6 +84,8 @@ Each was seen at most once, or only read.
 - Restoring a lab's whole folder together with the directory undoes a block.
 - A lost run that was sent again with `--disease`, refused, and then accepted had no context.
 - `--fixed-modification SILAC@K` still gives methionine's label. Decoys written as `['DECOY_P1']` are saved.
+- A PIN whose ids are titles like `HeLa_200_3_1` gets the charge 3 from them, so its matches are reported as faulty.
+- An mzTab with a column of ranks or q-values for each run has only the first read.
 - `variants.tsv` has no coverage, and the TSV of a search with `--after` does not say that deposits were skipped.
 - Nobody has tried over 65,536 retirements, a restored clone of a lab beside the original, or a power cut that undoes a rename.
 

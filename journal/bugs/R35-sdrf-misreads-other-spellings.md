@@ -13,7 +13,7 @@ A repeated column that ends in `]2` or `] (2)` was dropped. `2026-01-15 to 2026-
 ## Fix
 
 Any number after the bracket marks a repeated column. Other words there do not, since a column of notes must stay private.
-A date begins at every year, whatever stands between them. A disease is none if all its words are such as `healthy` and `control`. That is still a list, so an abbreviation such as `HC` passes for a disease.
+A date begins at every year, whatever stands between them. A disease is none if all its words are such as `healthy` and `control`.
 
 ## Tests
 
@@ -21,4 +21,4 @@ A date begins at every year, whatever stands between them. A disease is none if 
 
 ## Cost
 
-Such a field is left out, with a warning. A range whose end has neither a year nor a slash, as in `2026-01-15 to 06-30`, still becomes its first month.
+Such a field is left out, with a warning. Abbreviated ranges and controls were left to [R37](R37-sdrf-misreads-abbreviations.md).

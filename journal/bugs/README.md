@@ -13,11 +13,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G32 | [An answer covers a lab, and has neither reading of a run that is being replaced](G32-answer-has-neither-reading.md) |
 | G30 | [A refused replacement gives its context to the one that won](G30-refused-replacement-gives-its-context-away.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
-| U70 | [The decoys of an mzTab are deposited if their column has the scope of a run](U70-mztab-decoys-of-a-run-are-saved.md) |
-| U71 | [An SDRF row with a blank data file is dropped in silence, so a pool with a patient is published as healthy](U71-sdrf-drops-a-row-without-a-file.md) |
-| U73 | [--column is ignored in silence for pepXML and mzIdentML, so matches that fail the named q-value are deposited](U73-column-is-ignored-for-xml.md) |
-| U74 | [A table whose ranks count from 0 has its second-ranked matches deposited](U74-ranks-from-zero-let-second-matches-pass.md) |
-| U72 | [A PIN's matches are dropped in silence if their SpecIds are titles that end in three numbers](U72-pin-takes-a-titles-number-for-a-rank.md) |
 | P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
@@ -75,8 +70,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
 | K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-| R37 | [An SDRF's abbreviations can give a wrong context](R37-sdrf-misreads-abbreviations.md) |
-| R36 | [An error about a table's proteins gives a line of the run](R36-error-about-proteins-lacks-the-tables-line.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
@@ -629,6 +622,17 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | R32 | [A look-up missed a peptide that was spelt as in its file](R32-look-up-misses-a-sum.md) |
 | R34 | [Sound tables were refused, or lost shared targets](R34-table-is-judged-as-a-library.md) |
 | R35 | [Other spellings lost an SDRF's organism, or cut a range of dates](R35-sdrf-misreads-other-spellings.md) |
+| U70 | [The decoys of an mzTab were deposited if their column had the scope of a run](U70-mztab-decoys-of-a-run-are-saved.md) |
+| U71 | [An SDRF row with a blank data file was dropped in silence, so a pool with a patient was published as healthy](U71-sdrf-drops-a-row-without-a-file.md) |
+| U72 | [A PIN's matches were dropped in silence if their SpecIds were titles that end in three numbers](U72-pin-takes-a-titles-number-for-a-rank.md) |
+| U73 | [`--column` was ignored in silence for pepXML and mzIdentML, so matches that failed the named q-value were deposited](U73-column-is-ignored-for-xml.md) |
+| U74 | [A table whose ranks count from 0 had its second-ranked matches deposited](U74-ranks-from-zero-let-second-matches-pass.md) |
+| R36 | [An error about a table's proteins gave a line of the run](R36-error-about-proteins-lacks-the-tables-line.md) |
+| R37 | [An SDRF's abbreviations could give a wrong context](R37-sdrf-misreads-abbreviations.md) |
+| U76 | [An SDRF's country `NA` was taken for a blank in silence](U76-sdrf-takes-namibia-for-a-blank.md) |
+| U77 | [A no-break space beside an SDRF's data file parted the row from its run](U77-no-break-space-parts-an-sdrf-row.md) |
+| U78 | [Of two terms in an SDRF's cell, only the first was read](U78-sdrf-reads-only-a-cells-first-term.md) |
+| U79 | [The residues around `(K)PEPK(A)` were read as modifications](U79-flanks-are-read-as-modifications.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |
 | G12 | [An SDRF that pandas has saved loses its second organism](G12-sdrf-loses-a-renamed-column.md) |

@@ -1,15 +1,23 @@
-# U70: The decoys of an mzTab are deposited if their column has the scope of a run
+# U70: The decoys of an mzTab were deposited if their column had the scope of a run
 
-An independent tester of clients and files found it. It is open, and no fix has been tried.
+An independent tester of clients and files found it.
 
-**Promise.** FILE-5, FILE-8: decoys are never deposited; only first-rank targets are.
+## How it showed
 
-**How it shows.** ANN-SoLo and HOMS-TC mark decoys in `opt_ms_run[1]_cv_MS:1002217_decoy_peptide` and write `null` for `accession` (seen in their public writers; the probe's file is hand-made with those columns). `deposit --identifications` exits 0 with no warning, and searches give the decoy peptides as hits. A decoy must pass the q-value cut (or `--prefiltered`) and the ion check. The control calls the column `opt_global_...`.
+ANN-SoLo and HOMS-TC mark decoys in `opt_ms_run[1]_cv_MS:1002217_decoy_peptide`, and write `null` for `accession`. `deposit --identifications` exited with 0, and searches gave the decoys as hits (FILE-5, FILE-8). 0.3.0 has it too.
 
-**Cause.** `crates/formats/src/identifications/dialects.rs:35` knows only the `opt_global_` name. The guard for a column that speaks of decoys is off for any mzTab, since that counts as an engine: `crates/formats/src/identifications/columns.rs:149`.
+## Cause
 
-**How often, and 0.3.0.** 64973b3e exits 1 and 1 in two runs; with control 0; 0.3.0 exits 1. (1 = the bug shows.)
+`formats/identifications/dialects.rs` knew optional columns only under `opt_global_`. The guard against an unknown column of decoys was off for mzTab, which counted as an engine's table.
+
+## Fix
+
+An optional column is known under any scope (`as_global`), also that of ranks. If each run has a column of decoys, a mark in any of them counts. `is_decoy`, `decoy` and `target_decoy` are known as optional columns too. The guard holds for mzTab, whose writers add what they like.
 
 ## Tests
 
-The probe `mztab_decoys_of_a_run_are_saved` is expected to fail, and its control to pass.
+`an_mztabs_decoys_are_known_in_a_column_of_any_scope`, and the probe `mztab_decoys_of_a_run_are_saved`.
+
+## Cost
+
+An mzTab whose only column about decoys has an unknown name is refused until `--column` says what it is. Of several columns of ranks or q-values, one for each run, only the first is read. A run that 0.3.0 misread so has other entries now, and needs `--replace`, also if it was lost.

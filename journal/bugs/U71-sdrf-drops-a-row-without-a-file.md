@@ -1,15 +1,23 @@
-# U71: An SDRF row with a blank data file is dropped in silence, so a pool with a patient is published as healthy
+# U71: An SDRF row with a blank data file was dropped in silence, so a pool with a patient was published as healthy
 
-An independent tester of clients and files found it. It is open, and no fix has been tried.
+An independent tester of clients and files found it.
 
-**Promise.** CTX-6, and context.md: --whole-sdrf uses all rows; one sample's value must not pass for a pool's.
+## How it showed
 
-**How it shows.** A TMT run has a row for each channel, and the file's name only in the first, as a spreadsheet saves merged cells. The rows say `normal` and `COVID-19`. The deposit gets `disease: normal`, exit 0, no warning. It is the same with `--whole-sdrf`, whose help says "Use all rows". The control fills the cell. (A blank run in a table of matches is refused.)
+A TMT run had a row for each channel, and its file's name only in the first, as a spreadsheet saves merged cells. The rows said `normal` and `COVID-19`. The deposit got `normal` with no warning, also with `--whole-sdrf` (CTX-6). 0.3.0 has it too.
 
-**Cause.** `crates/formats/src/sdrf.rs:123`: `else { continue }`, before the row is added to `all` too.
+## Cause
 
-**How often, and 0.3.0.** 64973b3e exits 1 and 1 in two runs; with control 0; 0.3.0 exits 1. (1 = the bug shows.)
+`formats/sdrf.rs` skipped a row without a data file.
+
+## Fix
+
+Such a row counts for `--whole-sdrf`. A single run is refused, with the row's line. We did not give the row to the run above it: in a sheet that was sorted, or in which a cell was forgotten, that would publish another run's disease. A row that is blank in all the columns of a context, such as a remark, is still skipped.
 
 ## Tests
 
-The probe `sdrf_drops_a_row_without_a_file` is expected to fail, and its control to pass.
+`a_row_without_a_data_file_is_not_passed_over`, and the probe `sdrf_drops_a_row_without_a_file`.
+
+## Cost
+
+A sheet that lists samples that are not yet measured needs `not available` as their data file.

@@ -1,15 +1,25 @@
-# U72: A PIN's matches are dropped in silence if their SpecIds are titles that end in three numbers
+# U72: A PIN's matches were dropped in silence if their SpecIds were titles that end in three numbers
 
-An independent tester of clients and files found it. It is open, and no fix has been tried.
+An independent tester of clients and files found it.
 
-**Promise.** FILE-8, FILE-10: a PIN needs no editing, and a match finds its spectrum by its exact title.
+## How it showed
 
-**How it shows.** The MGF's titles are `HeLa_200_2_1` to `HeLa_200_2_4` (sample, amount, replicate, counter), and the PIN has them as `SpecId`, with the right `ScanNr`. The command says "1 spectra are identified and 3 are not" and exits 0 with no warning. The control has hyphens in the titles, and saves all four.
+The titles of an MGF were `HeLa_200_2_1` to `HeLa_200_2_4`, and the PIN had them as `SpecId`, with the right `ScanNr`. One match of four was saved, with no warning (FILE-8, FILE-10). 0.3.0 has it too.
 
-**Cause.** `crates/formats/src/identifications/tsv.rs:187` takes the id's last number for a rank, although the id is a spectrum's exact title and its supposed scan (200) contradicts `ScanNr`.
+## Cause
 
-**How often, and 0.3.0.** 64973b3e exits 1 and 1 in two runs; with control 0; 0.3.0 exits 1. (1 = the bug shows.)
+`formats/identifications/tsv.rs` always took the last number of such an id for a rank.
+
+## Fix
+
+That number is surely a rank if a row of the same scan has a lower one (`ranks.rs`). Any other row with a number over 1 is kept, but finds its spectrum only by its exact title. If no spectrum has that title, it was a later rank, and is left out as before.
+
+We did not go by whether the id's scan contradicts `ScanNr`. Some writers count their rows there, so second ranks would be saved, and the 200th spectrum of `HeLa_200_2_N` would still be lost.
 
 ## Tests
 
-The probe `pin_takes_a_titles_number_for_a_rank` is expected to fail, and its control to pass.
+`the_last_number_of_a_title_is_no_rank`, `the_last_number_of_an_engines_id_is_a_rank_whatever_the_rows_around_it`, and the probe `pin_takes_a_titles_number_for_a_rank`.
+
+## Cost
+
+A later rank whose first has no row of the same `ScanNr` is not saved, but counts in the summary, and in an estimate of q-values. The id's last number but one is still taken for the charge. Where that is wrong, the match is reported as faulty. A run that 0.3.0 misread so has other entries now, and needs `--replace`, also if it was lost.

@@ -1,15 +1,23 @@
-# U73: --column is ignored in silence for pepXML and mzIdentML, so matches that fail the named q-value are deposited
+# U73: `--column` was ignored in silence for pepXML and mzIdentML, so matches that failed the named q-value were deposited
 
-An independent tester of clients and files found it. It is open, and no fix has been tried.
+An independent tester of clients and files found it.
 
-**Promise.** CLIENT-9: a flag that cannot be obeyed is an error. FILE-8: only matches within --max-q are deposited.
+## How it showed
 
-**How it shows.** A pepXML has the scores `q-value` (0.001) and `rescored_fdr` (0.5 for one match). With `--column q_value=rescored_fdr` that match is deposited, exit 0, no warning. By hand, `--column q_value=nosuch --column decoy=nosuch` on an mzIdentML exits 0 too. The control gives the same values as a TSV.
+A pepXML had the scores `q-value` (0.001) and `rescored_fdr` (0.5). With `--column q_value=rescored_fdr` the match was deposited, with no warning (CLIENT-9, FILE-8). 0.3.0 has it too.
 
-**Cause.** `crates/formats/src/identifications/mod.rs:203` and the mzIdentML branch below it pass no choices of columns on, and nothing refuses them. `Table::new` obeys only `calculated_mass=none` and `observed_modifications=none`.
+## Cause
 
-**How often, and 0.3.0.** 64973b3e exits 1 and 1 in two runs; with control 0; 0.3.0 exits 1. (1 = the bug shows.)
+The readers of XML get no choices of columns, and nothing refused them.
+
+## Fix
+
+Both formats refuse every choice but the two that they obey, `calculated_mass=none` and `observed_modifications=none`.
 
 ## Tests
 
-The probe `column_is_ignored_for_xml` is expected to fail, and its control to pass.
+`a_choice_of_columns_that_xml_cannot_obey_is_an_error`, and the probe `column_is_ignored_for_xml`.
+
+## Cost
+
+A script, or a `lab watch`, that passes such a flag with these files must drop it. To cut by another score, give the matches as a table.

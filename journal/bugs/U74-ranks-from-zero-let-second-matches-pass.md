@@ -1,15 +1,23 @@
-# U74: A table whose ranks count from 0 has its second-ranked matches deposited
+# U74: A table whose ranks count from 0 had its second-ranked matches deposited
 
-An independent tester of clients and files found it. It is open, and no fix has been tried.
+An independent tester of clients and files found it.
 
-**Promise.** FILE-8: only first-rank targets are deposited.
+## How it showed
 
-**How it shows.** Each spectrum has a row of rank 0 and one of rank 1. Where the latter has the lower q-value, as after rescoring, it is saved in place of the first. If the first fails the cut, there is no warning. The control numbers the same rows 1 and 2, and no second-ranked peptide is saved. The table is hand-made.
+Each spectrum had a row of rank 0 and one of rank 1. Where the latter had the lower q-value, it was saved in place of the first (FILE-8). 0.3.0 has it too.
 
-**Cause.** `crates/formats/src/identifications/tsv.rs:192` keeps both 0 and 1. The mzIdentML reader keeps only the best rank.
+## Cause
 
-**How often, and 0.3.0.** 64973b3e exits 1 and 1 in two runs; with control 0; 0.3.0 exits 1. (1 = the bug shows.)
+The readers of tables and of pepXML kept every rank up to 1.
+
+## Fix
+
+A run's ranks count from 0 if one of its spectra has both 0 and 1, in any order, and whether or not they pass the cut (`formats/identifications/ranks.rs`). All its rows of rank 1 then go, before q-values are estimated. A 0 alone is not enough, since some tools write it for a match that they have not ranked.
 
 ## Tests
 
-The probe `ranks_from_zero_let_second_matches_pass` is expected to fail, and its control to pass.
+`where_ranks_count_from_zero_one_is_the_second`, `a_rank_of_zero_takes_nothing_from_another_run_or_without_a_rival`, and the probe `ranks_from_zero_let_second_matches_pass`.
+
+## Cost
+
+Reading takes 16 bytes more for each spectrum, and room in a hash table. If no spectrum of a run has both ranks, both are taken for the first, as in mzIdentML. A run that 0.3.0 misread so has other entries now, and needs `--replace`, also if it was lost.

@@ -35,8 +35,9 @@ const NO_VALUES: [&str; 8] =
 /// Folded. These also overrule what another column of the row says of the same field.
 const WITHHELD: [&str; 6] =
     ["anonymized", "anonymised", "withheld", "redacted", "confidential", "restrictedaccess"];
-/// A disease whose name has only these words is none.
-const HEALTHY: [&str; 6] = ["normal", "healthy", "control", "controls", "donor", "none"];
+/// A disease whose name has only these words may be none.
+const HEALTHY: &str = "normal healthy control controls donor donors volunteer volunteers subject \
+                       subjects none ctrl ctl ctr con hc hcs hd hv nc wt";
 const MAX_ENDINGS: usize = 5;
 /// These follow the ending of a format.
 const WRAPPERS: [&str; 8] = [".gz", ".zip", ".tar", ".7z", ".rar", ".bz2", ".zst", ".scan"];
@@ -56,6 +57,8 @@ struct Said {
     tags: BTreeSet<&'static str>,
     /// Some row has no value for it.
     has_gap: bool,
+    /// Such a row has `NA`, which is R's blank and the code of Namibia.
+    has_na: bool,
     is_withheld: bool,
     /// Some row's columns are about it. That a sample is not synthetic says nothing of its origin.
     is_addressed: bool,
@@ -65,6 +68,8 @@ struct Said {
 type Values = BTreeMap<Field, Said>;
 /// A name, and its accession.
 type Value = (String, Option<String>);
+/// The same, as a cell writes them.
+type Term<'a> = (&'a str, Option<&'a str>);
 /// For each field, the place and the folded name of each of its columns.
 type Columns = BTreeMap<Field, Vec<(usize, String)>>;
 
@@ -85,6 +90,8 @@ pub struct Sdrf {
     /// The data files, by their [`unwrapped`] names.
     files: BTreeSet<String>,
     all: Values,
+    /// The line of the first row that has values but no data file, as below a merged cell.
+    stray_row: Option<u64>,
 }
 
 impl Sdrf {
@@ -120,29 +127,37 @@ impl Sdrf {
         let modifications = Vec::from_iter((0..=last).filter(is_modification));
         let mut sdrf = Sdrf::default();
         while let Some(row) = sheet.next().map_err(faulty)? {
-            let Some(run) = row.text(data_file) else { continue };
-            let name = unwrapped(&run);
-            let of_run = sdrf.runs.entry(run_of(&name).to_owned()).or_default();
-            let of_run = of_run.entry(folders_of(&run)).or_default();
-            sdrf.files.insert(name);
-            let tag_at = |&place| {
-                let cell = row.text(Some(place))?;
-                let (name, accession) = term_in(&cell);
-                tag_named(name).or_else(|| tag_named(accession?))
+            let run = data_file.map(|place| cell_at(&row, place)).unwrap_or_default();
+            let mut of_run = if !run.is_empty() {
+                let name = unwrapped(&run);
+                let namesakes = sdrf.runs.entry(run_of(&name).to_owned()).or_default();
+                sdrf.files.insert(name);
+                Some(namesakes.entry(folders_of(&run)).or_default())
+            } else if columns.values().flatten().any(|it| !cell_at(&row, it.0).is_empty()) {
+                sdrf.stray_row.get_or_insert(row.line);
+                None
+            } else {
+                continue;
             };
-            let tags = Vec::from_iter(modifications.iter().filter_map(tag_at));
+            let cells = Vec::from_iter(modifications.iter().map(|&place| cell_at(&row, place)));
+            let tag =
+                |(name, accession): Term<'_>| tag_named(name).or_else(|| tag_named(accession?));
+            let tags = Vec::from_iter(cells.iter().flat_map(|it| terms_in(it)).filter_map(tag));
             for (&field, columns) in &columns {
                 let is_withheld = columns.iter().any(|(place, _)| {
-                    let cell = row.text(Some(*place)).unwrap_or_default();
-                    WITHHELD.contains(&&*fold(term_in(&cell).0))
+                    terms_in(&cell_at(&row, *place))
+                        .iter()
+                        .any(|it| WITHHELD.contains(&&*fold(it.0)))
                 });
                 let found =
                     if is_withheld { Ok(Vec::new()) } else { values_in(&row, field, columns) };
                 let is_gap = found == Ok(Vec::new());
-                for values in [&mut *of_run, &mut sdrf.all] {
+                let is_na = is_gap && columns.iter().any(|it| row.written(it.0) == Some(b"NA"));
+                for values in of_run.as_deref_mut().into_iter().chain([&mut sdrf.all]) {
                     let said = values.entry(field).or_default();
                     said.add(found.clone());
                     said.has_gap |= is_gap;
+                    said.has_na |= is_na && !is_withheld;
                     said.is_withheld |= is_withheld;
                     said.is_addressed |= !is_gap || columns.iter().any(|it| it.1 != SYNTHETIC);
                     said.tags.extend(tags.iter().filter(|_| field == Field::Label));
@@ -169,6 +184,12 @@ impl Sdrf {
     /// that has other values, and must not point to another of the sheet's folders instead.
     pub fn context_of(&self, file: &str) -> Option<Result<ListedContext, String>> {
         let (run, own) = (self.run_named(file)?, folders_of(file));
+        if let Some(line) = self.stray_row {
+            return Some(Err(format!(
+                "line {line} of the SDRF file names no data file, so its sample may be of the run \
+                 \"{run:.120}\"; fill in its comment[data file], with \"not available\" if it has none"
+            )));
+        }
         let namesakes = &self.runs[run];
         let is_exact = |folders: &[String]| !folders.is_empty() && own.ends_with(folders);
         let nearness = |folders: &[String]| {
@@ -213,8 +234,11 @@ impl Sdrf {
 impl Said {
     /// Why its values must not pass for those of all the rows.
     fn objection(&self, field: Field) -> Option<String> {
-        let is_healthy =
-            |name: &String| name.split([' ', '_', '-']).all(|it| HEALTHY.contains(&it));
+        let is_healthy = |name: &String| {
+            let mut words = name.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+            name.contains(char::is_alphabetic)
+                && words.all(|word| HEALTHY.split(' ').any(|it| it == word))
+        };
         let partly = match field {
             _ if self.is_withheld && !self.values.is_empty() => {
                 Some("some of its rows withhold it")
@@ -222,6 +246,9 @@ impl Said {
             _ if !self.has_gap => None,
             Field::Origin if self.values.contains_key("synthetic") => {
                 Some("only some of its rows are synthetic")
+            }
+            Field::Country if self.has_na && self.values.keys().all(|it| it.len() == 2) => {
+                Some("\"NA\" may be Namibia or a blank")
             }
             Field::Disease if !self.values.is_empty() && self.values.keys().all(is_healthy) => {
                 Some("only some of its rows are known to be healthy")
@@ -296,9 +323,11 @@ fn values_in(
     columns: &[(usize, String)],
 ) -> Result<Vec<Value>, String> {
     let mut values = Vec::new();
-    for (place, column) in columns {
-        let cell = row.text(Some(*place)).unwrap_or_default();
-        let (name, accession) = term_in(&cell);
+    let cells =
+        Vec::from_iter(columns.iter().map(|(place, column)| (cell_at(row, *place), column)));
+    let terms =
+        cells.iter().flat_map(|(cell, column)| terms_in(cell).into_iter().map(|it| (it, *column)));
+    for ((name, accession), column) in terms {
         let name = match &*fold(name) {
             word if NO_VALUES.contains(&word) || column == SYNTHETIC && word != "synthetic" => {
                 continue;
@@ -319,22 +348,56 @@ fn values_in(
     Ok(countries.into_iter().map(|country| (country.to_owned(), None)).collect())
 }
 
-/// Whether each of the dates is in the month. A date begins at a year, or after a slash.
-fn is_within(dates: &str, month: &str) -> bool {
-    let is_year = |it: &&str| it.len() == 4 && (it.starts_with("19") || it.starts_with("20"));
-    let years = dates.split(|it: char| !it.is_ascii_digit()).filter(is_year);
-    years.count() <= dates.matches(month).count()
-        && dates.split('/').all(|it| it.trim().starts_with(month))
+/// Without the blanks that come unseen with text from a web page.
+fn cell_at(row: &Row<'_>, place: usize) -> String {
+    let is_blank = |it: char| it.is_whitespace() || ['\u{200b}', '\u{feff}'].contains(&it);
+    row.text(Some(place)).unwrap_or_default().trim_matches(is_blank).to_owned()
 }
 
-/// A cell is a name, or is like `NT=Q Exactive;AC=MS:1001911`.
-fn term_in(cell: &str) -> (&str, Option<&str>) {
-    let part = |key: &str| {
-        let mut pairs = cell.split(';').filter_map(|pair| pair.split_once('='));
-        pairs.find(|(it, _)| it.trim().eq_ignore_ascii_case(key)).map(|(_, value)| value.trim())
+/// Whether the text has only dates of that month, and what joins them. All else may be another date.
+fn is_within(dates: &str, month: &str) -> bool {
+    let dates = dates.to_lowercase();
+    let mut rests = dates.rsplit(month).map(after_day_and_time);
+    rests.next() == Some("") && rests.all(|it| ["", "to", "and"].contains(&&*fold(it)))
+}
+
+/// What follows the likes of `-15t20:30:00+0100` or `-15 8:30 pm cet`.
+fn after_day_and_time(text: &str) -> &str {
+    let is_digit = |it: char| it.is_ascii_digit();
+    let is_of_time = |it: char| is_digit(it) || ":.".contains(it);
+    let Some(day) = text.strip_prefix('-').filter(|it| it.starts_with(is_digit)) else {
+        return text;
     };
-    let name = part("NT").or(part("AC")).unwrap_or(cell);
-    (name, part("AC").filter(|accession| *accession != name))
+    let rest = day.trim_start_matches(is_digit);
+    let spaced =
+        rest.strip_prefix(' ').filter(|it| it.trim_start_matches(is_digit).starts_with(':'));
+    let Some(time) = rest.strip_prefix('t').or(spaced).filter(|it| it.starts_with(is_digit)) else {
+        return rest;
+    };
+    let mut rest = time.trim_start_matches(is_of_time).trim_start();
+    // The half of the day, and the zone's name.
+    for _ in 0..2 {
+        let word = rest.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
+        if ["am", "pm", "z", "utc"].contains(&word) || word.len() <= 4 && word.ends_with('t') {
+            rest = rest[word.len()..].trim_start();
+        }
+    }
+    rest.strip_prefix(['+', '-']).map_or(rest, |it| it.trim_start_matches(is_of_time))
+}
+
+/// A cell is a name, or is like `NT=Q Exactive;AC=MS:1001911`. Where it has several names, their
+/// order does not tell which accession is whose.
+fn terms_in(cell: &str) -> Vec<Term<'_>> {
+    let parts = |key: &str| {
+        let pairs = cell.split(';').filter_map(|pair| pair.split_once('='));
+        let of_key = pairs.filter(|(it, _)| it.trim().eq_ignore_ascii_case(key));
+        Vec::from_iter(of_key.map(|(_, value)| value.trim()))
+    };
+    match (&parts("NT")[..], &parts("AC")[..]) {
+        ([], []) => vec![(cell, None)],
+        (&[name], &[accession, ..]) if accession != name => vec![(name, Some(accession))],
+        ([], names) | (names, _) => names.iter().map(|&name| (name, None)).collect(),
+    }
 }
 
 fn context_from(values: &Values) -> ListedContext {
@@ -577,15 +640,31 @@ mod tests {
             assert_eq!(month(&format!("2026-01-15{between}2026-06-30")), "");
             assert_eq!(month(&format!("2026-01-15{between}2026-01-30")), "2026-01");
         }
-        assert_eq!(month("2026-01-15T20:30:00+0100"), "2026-01");
+        for end in
+            [" to 06-30", " 06-30", "-06-30", " to June", " onwards", "/..", "T10:00 - 06-30"]
+        {
+            assert_eq!(month(&format!("2026-01-15{end}")), "", "{end}");
+        }
+        for time in ["", "T20:30:00+0100", "T20:30-05:00", "T20:30:00.5Z", " 8:30 PM", " 20:30 CET"]
+        {
+            assert_eq!(month(&format!("2026-01-15{time}")), "2026-01", "{time}");
+        }
     }
 
     #[test]
     fn controls_of_any_name_do_not_speak_for_a_row_without_a_disease() {
         let header = "characteristics[disease] / comment[data file]";
-        for (name, is_unset) in
-            [("Healthy control", true), ("control", true), ("normal tension glaucoma", false)]
-        {
+        for (name, is_unset) in [
+            ("Healthy control", true),
+            ("control", true),
+            ("HC", true),
+            ("Ctrl_2", true),
+            ("healthy (HC)", true),
+            ("HIV", false),
+            ("TB", false),
+            ("COVID-19", false),
+            ("normal tension glaucoma", false),
+        ] {
             let sdrf = read(&[header, &format!("{name} / a.raw"), "unknown / a.raw"]).unwrap();
             assert_eq!(sdrf.context_of_all().context.is_empty(), is_unset, "{name}");
         }
@@ -645,5 +724,54 @@ mod tests {
             let sdrf = read(&["characteristics[organism] / comment[data file]", &row]).unwrap();
             assert_eq!(sdrf.context_of_all().context.get(Field::Organism), Some(wanted));
         }
+    }
+
+    #[test]
+    fn a_row_without_a_data_file_is_not_passed_over() {
+        let header = "source name / characteristics[disease] / comment[data file] / note";
+        let sdrf = read(&[header, "1 / normal / a.raw / x", "2 / flu /  / x"]).unwrap();
+        assert!(sdrf.context_of("a.mgf").unwrap().unwrap_err().contains("line 3"));
+        assert_eq!(sdrf.context_of_all().context.get(Field::Disease), Some("flu | normal"));
+        for other in ["A remark /  /  / x", "2 / flu / not available / x"] {
+            let sdrf = read(&[header, "1 / normal / a.raw / x", other]).unwrap();
+            let listed = sdrf.context_of("a.mgf").unwrap().unwrap();
+            assert_eq!(listed.context.get(Field::Disease), Some("normal"), "{other}");
+        }
+    }
+
+    #[test]
+    fn an_unseen_blank_does_not_part_a_row_from_its_run() {
+        let header = "comment[data file] / characteristics[disease] / note";
+        for name in ["a.raw\u{a0}", "\u{a0}a.raw", "a.raw\u{200b}"] {
+            let sdrf = read(&[header, "a.raw / normal / x", &format!("{name} / flu / x")]).unwrap();
+            let listed = sdrf.context_of("a.mgf").unwrap().unwrap();
+            assert_eq!(listed.context.get(Field::Disease), Some("flu | normal"), "{name:?}");
+        }
+    }
+
+    #[test]
+    fn every_term_of_a_cell_counts() {
+        let header = "characteristics[disease] / comment[data file]";
+        for (cell, wanted) in [
+            ("NT=normal;NT=flu", Some("flu | normal")),
+            ("NT=normal;AC=PATO:0000461;NT=Nipah;AC=EFO:1", Some("Nipah | normal")),
+            ("NT=normal;NT=anonymized", None),
+        ] {
+            let listed = read(&[header, &format!("{cell} / a.raw")]).unwrap().context_of_all();
+            assert_eq!(listed.context.get(Field::Disease), wanted, "{cell}");
+        }
+    }
+
+    #[test]
+    fn na_among_codes_of_countries_may_be_namibia() {
+        let of = |other: &str| {
+            let header = "characteristics[country] / comment[data file]";
+            read(&[header, "NA / a.raw", &format!("{other} / a.raw")]).unwrap().context_of_all()
+        };
+        for other in ["ZA", "NA"] {
+            let ListedContext { context, unset } = of(other);
+            assert!(context.is_empty() && unset[0].1.as_ref().unwrap().contains("Namibia"));
+        }
+        assert_eq!(of("Kenya").context.get(Field::Country), Some("Kenya"));
     }
 }

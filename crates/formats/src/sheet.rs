@@ -361,9 +361,14 @@ impl<'a> Row<'a> {
         self.record.len() < self.first + self.header.folded.len()
     }
 
+    /// Even if it stands for a blank.
+    pub fn written(&self, column: usize) -> Option<&'a [u8]> {
+        Some(self.record.get(self.first + column)?.trim_ascii())
+    }
+
     /// `None` for a blank cell, which R writes as `NA`.
     pub fn bytes(&self, column: Option<usize>) -> Option<&'a [u8]> {
-        let cell = self.record.get(self.first + column?)?.trim_ascii();
+        let cell = self.written(column?)?;
         BLANKS.iter().all(|blank| blank.as_bytes() != cell).then_some(cell)
     }
 

@@ -58,6 +58,7 @@ impl<'a> AnnotatedRun<'a> {
                 Location::Entry(index, checked) => {
                     located.entry(index).or_default().push((row, *checked));
                 }
+                Location::Absent if row.needs_its_title() => {}
                 _ => unlocated.push((row, location)),
             }
         }
@@ -111,7 +112,10 @@ impl<'a> AnnotatedRun<'a> {
                 if let (None, Ok((_, mz))) = (&best, &checked.outcome) {
                     record.precursor_mz = Some(*mz);
                 }
-                record.add_reading(peptide);
+                // Each fault names its own row, so two that differ do not show two peptides.
+                if !matches!((&record.peptide, &peptide), (Some(Err(_)), Err(_))) {
+                    record.add_reading(peptide);
+                }
                 record.decoy &= is_decoy;
                 (best, charge) = (Some(own_merit), charge.and(checked.charge));
             }

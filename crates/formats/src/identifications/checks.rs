@@ -114,7 +114,11 @@ fn weigh(
     let written = row.peptide.clone().unwrap_or(Err(PeptideError::Empty));
     let written = written.and_then(Peptide::without_lost_methionine);
     let written = written.map_err(|error| peptide_fault(&row.notation, error))?;
-    row.fault.clone().map_or(Ok(()), |fault| Err(Fault::Cell(fault)))?;
+    if let Some(fault) = &row.fault {
+        // It is reported at its spectrum, in the run.
+        let place = row.line.map(|line| format!("line {line} of the table: ")).unwrap_or_default();
+        return Err(Fault::Cell(format!("{place}{fault}")));
+    }
     let fixed = &rules.peptides.fixed;
     let peptide = written.clone().with_fixed(fixed).map_err(Fault::WithFixed)?;
     let chosen = record.precursor_mz.ok_or(Fault::NoPrecursor("it in the run"))?;

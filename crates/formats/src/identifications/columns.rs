@@ -1,9 +1,10 @@
 //! Which column has what, by the table's dialect and by the curator's word.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::str::FromStr;
 
-use super::dialects::{Dialect, OURS, is_dia_nns_report};
+use super::dialects::{Dialect, OURS, as_global, is_dia_nns_report};
 use super::role::Role;
 use super::scores::{ScoreKind, is_match_q_value};
 use crate::peptide::Notation;
@@ -38,6 +39,19 @@ pub struct ColumnChoice {
     pub(super) name: Option<String>,
 }
 
+impl ColumnChoice {
+    pub(super) fn leaves_out(&self, role: Role) -> bool {
+        self.name.is_none() && self.roles.contains(&role)
+    }
+}
+
+impl fmt::Display for ColumnChoice {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let role = CHOICES.iter().find(|(_, roles)| *roles == self.roles).map_or("", |it| it.0);
+        write!(out, "{role}={}", self.name.as_deref().unwrap_or("none"))
+    }
+}
+
 impl FromStr for ColumnChoice {
     type Err = String;
 
@@ -60,6 +74,8 @@ pub(super) struct Columns {
     pub is_pin: bool,
     /// The name of the column of decoys says that `T` is a target there, and not R's `TRUE`.
     pub has_initials: bool,
+    /// The column of decoys. An mzTab may have one for each run.
+    pub decoy_marks: Vec<usize>,
     /// All that list proteins, unless the engine or the curator says which one counts.
     pub protein_lists: Vec<usize>,
     pub count: usize,
@@ -145,9 +161,7 @@ impl Columns {
         let has_marks = [Role::Decoy, Role::Label].iter().any(|role| {
             places.contains_key(role) || choices.iter().any(|it| it.roles.contains(role))
         });
-        if let Some(name) =
-            possible_marks(header).filter(|_| !has_marks && !dialect.is_an_engines())
-        {
+        if let Some(name) = possible_marks(header).filter(|_| !has_marks && dialect.is_open()) {
             return Err(format!(
                 "the column \"{name}\" may mark decoys; name it with --column decoy=NAME, or with \
                  --column label=NAME if it is true for targets, or pass --column decoy=none"
@@ -167,6 +181,7 @@ impl Columns {
             score: scores.min_by_key(|&(_, kind)| kind),
             is_pin: ["specid", "label", "scannr"].iter().all(|it| header.column(it).is_some()),
             has_initials: place(Role::Decoy).is_some_and(|it| header.folded[it].contains("target")),
+            decoy_marks: place(Role::Decoy).map_or(Vec::new(), |it| in_all_scopes(header, it)),
             protein_lists: named(lists_proteins).take(MAX_PROTEIN_COLUMNS).collect(),
             count: header.folded.len(),
             places,
@@ -185,11 +200,23 @@ fn possible_marks(header: &Header) -> Option<String> {
     Some(excerpt(&header.written[place?]))
 }
 
+/// A column, or all that differ from it only by their scope in an mzTab.
+fn in_all_scopes(header: &Header, place: usize) -> Vec<usize> {
+    let Some(name) = as_global(&header.folded[place]) else { return vec![place] };
+    let is_alike = |other: &usize| as_global(&header.folded[*other]).as_ref() == Some(&name);
+    (0..header.folded.len()).filter(is_alike).collect()
+}
+
 /// A role for which the dialect has no name at all is one that its tables lack.
 fn places_in(header: &Header, dialect: &Dialect) -> HashMap<Role, usize> {
     let mut places = HashMap::new();
+    let optional =
+        header.folded.iter().zip(0..).filter_map(|(name, at)| Some((as_global(name)?, at)));
+    let optional = Vec::from_iter(optional);
     for &(role, names) in OURS.columns.iter().chain(dialect.columns) {
-        places.extend(header.column(names).map(|place| (role, place)));
+        let scoped = |wanted| Some(optional.iter().find(|(name, _)| name == wanted)?.1);
+        let place = header.column(names).or_else(|| names.split(' ').find_map(scoped));
+        places.extend(place.map(|place| (role, place)));
         if names.is_empty() {
             places.remove(&role);
         }

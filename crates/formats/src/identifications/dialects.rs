@@ -33,7 +33,7 @@ pub(super) const OURS: Dialect = Dialect {
         (
             Decoy,
             "optglobalcvms1002217decoypeptide isdecoy decoy reverse targetdecoy \
-             decoycontaminanttarget",
+             decoycontaminanttarget optglobalisdecoy optglobaldecoy optglobaltargetdecoy",
         ),
         (Label, "label"),
         (
@@ -185,6 +185,18 @@ impl Dialect {
     pub fn is_an_engines(&self) -> bool {
         !self.required.is_empty()
     }
+
+    /// Whether its writers add columns under names of their own, as any may to an mzTab.
+    pub fn is_open(&self) -> bool {
+        !self.is_an_engines() || self.required == MZTAB.required
+    }
+}
+
+/// The folded name of an mzTab's optional column, as if its scope were not `ms_run[1]` or the like.
+pub(super) fn as_global(folded: &str) -> Option<String> {
+    let scopes = ["optglobal", "optmsrun", "optassay", "optstudyvariable"];
+    let name = scopes.iter().find_map(|scope| folded.strip_prefix(scope))?;
+    Some(format!("optglobal{}", name.trim_start_matches(|it: char| it.is_ascii_digit())))
 }
 
 /// Its rows are precursors, whose fragments lie in spectra of many peptides.

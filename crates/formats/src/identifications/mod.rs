@@ -11,6 +11,7 @@ mod locate;
 mod mzidentml;
 mod pepxml;
 mod pin_id;
+mod ranks;
 mod role;
 mod row;
 mod runs;
@@ -190,6 +191,16 @@ fn pass_over<T>(
     Ok(outcome)
 }
 
+/// A file without columns can obey only the choices that [`Table`] itself does.
+fn refuse_columns(rules: &TableRules, format: &str) -> Result<(), String> {
+    rules.columns.iter().find(|choice| !Table::obeys(choice)).map_or(Ok(()), |choice| {
+        Err(format!(
+            "{format} has no columns, so --column {choice} cannot be obeyed; leave that out, or \
+             give the matches as a table"
+        ))
+    })
+}
+
 fn read_table(mut lines: Lines<'_>, name: &str, rules: &TableRules) -> Result<Table, Stop> {
     lines.peek();
     if let Some(fault) = lines.failure().filter(|fault| fault.is_of_disk()) {
@@ -200,9 +211,11 @@ fn read_table(mut lines: Lines<'_>, name: &str, rules: &TableRules) -> Result<Ta
     let has_root = |root| head.starts_with(b"<") && contains(head, root);
     if has_root("msms_pipeline_analysis") {
         table.summary.format = "pepxml";
+        refuse_columns(rules, "pepXML")?;
         pepxml::read(Elements::new(lines), &mut table)?;
     } else if has_root("<MzIdentML") || has_root("<mzIdentML") || has_root(":MzIdentML ") {
         table.summary.format = "mzidentml";
+        refuse_columns(rules, "mzIdentML")?;
         mzidentml::read(Elements::new(lines), &mut table)?;
     } else {
         let other = advice::known(head, name).or(recognise(head).map(|_| "it holds spectra"));

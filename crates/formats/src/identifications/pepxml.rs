@@ -1,6 +1,7 @@
 //! pepXML: a `<spectrum_query>` for each spectrum and charge, and in it the ranked hits.
 
 use super::Stop;
+use super::ranks::Rank;
 use super::row::Match;
 use super::runs::run_path;
 use super::table::Table;
@@ -34,8 +35,13 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
                     search = Search::new(run);
                 }
                 ("spectrum_query", _) => query = read_query(&element, &search)?,
-                ("search_hit", _) if element.number("hit_rank")?.unwrap_or(1) <= 1 => {
-                    hit = Some(Hit::begin(&element, query.clone(), &search)?);
+                ("search_hit", _) => {
+                    let number: i32 = element.number("hit_rank")?.unwrap_or(1);
+                    let rank = Rank::stated(number.into(), &query.run, &query.spectrum);
+                    if table.may_be_first(&query.run, rank)? {
+                        let row = Match { rank: Some(rank), ..query.clone() };
+                        hit = Some(Hit::begin(&element, row, &search)?);
+                    }
                 }
                 _ => search.open_element(&element)?,
             },

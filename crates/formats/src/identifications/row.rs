@@ -1,5 +1,6 @@
 //! A match, as a table gives it.
 
+use super::ranks::Rank;
 use super::scores::{Score, ScoreKind, is_match_q_value};
 use crate::fields::Charge;
 use crate::peptide::{Peptide, PeptideError};
@@ -18,6 +19,7 @@ pub(super) struct Match {
     pub run: String,
     pub spectrum: String,
     pub references: Vec<Reference>,
+    pub rank: Option<Rank>,
     pub notation: String,
     pub peptide: Option<Result<Peptide, PeptideError>>,
     pub charge: Charge,
@@ -42,6 +44,11 @@ pub(super) struct Match {
 }
 
 impl Match {
+    /// Its id ends in a later rank, unless that id is the very title of a spectrum.
+    pub fn needs_its_title(&self) -> bool {
+        self.rank.is_some_and(Rank::is_later)
+    }
+
     /// Takes one of the named values that pepXML and mzIdentML list for a match.
     pub fn add_score(&mut self, name: &str, value: &str) {
         let name = fold(name);

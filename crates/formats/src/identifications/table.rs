@@ -1,18 +1,21 @@
 //! The first-ranked matches of a search, whatever file they came from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use super::confidence::{self, Confidence};
+use super::ranks::{Rank, Ranks};
 use super::role::Role;
 use super::row::Match;
-use super::{TableRules, runs};
+use super::{ColumnChoice, TableRules, runs};
 use crate::numbered_names::NameSurvey;
 use crate::reference::Reference;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
 const MAX_RUNS: usize = 100_000;
+/// These can be left unread in any format.
+const IGNORABLE: [Role; 2] = [Role::CalculatedMass, Role::DeltaMass];
 
 /// What a file of identifications holds.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -43,6 +46,11 @@ pub(super) struct Table {
     repeated_runs: BTreeSet<String>,
     names: NameSurvey,
     matches: Vec<Match>,
+    ranks: Ranks,
+    /// By run, the counts of the rows of rank 1, which is the second where ranks count from 0.
+    of_rank_one: BTreeMap<String, Summary>,
+    /// Rows that [need their titles](Match::needs_its_title), unless a better rank follows.
+    held: Vec<Match>,
     kept_bytes: usize,
 }
 
@@ -56,14 +64,13 @@ pub(super) struct RunRows {
 impl Table {
     pub fn new(format: &'static str, rules: &TableRules) -> Self {
         let [ignores_masses, ignores_shifts] =
-            [Role::CalculatedMass, Role::DeltaMass].map(|role| {
-                rules
-                    .columns
-                    .iter()
-                    .any(|choice| choice.name.is_none() && choice.roles.contains(&role))
-            });
+            IGNORABLE.map(|role| rules.columns.iter().any(|choice| choice.leaves_out(role)));
         let summary = Summary { format, ..Summary::default() };
         Self { summary, max_q: rules.max_q, ignores_masses, ignores_shifts, ..Self::default() }
+    }
+
+    pub fn obeys(choice: &ColumnChoice) -> bool {
+        IGNORABLE.iter().any(|&role| choice.leaves_out(role))
     }
 
     /// Accounts for memory that a reader keeps until the end of the file.
@@ -93,8 +100,31 @@ impl Table {
         self.add_run(run)
     }
 
-    pub fn add(&mut self, mut row: Match) -> Result<(), String> {
-        self.summary.matches += 1;
+    /// Whether a match of this rank is worth adding. It must be asked of each one.
+    pub fn may_be_first(&mut self, run: &str, rank: Rank) -> Result<bool, String> {
+        if rank.is_later() && (!rank.is_in_id || self.ranks.has_better(rank)) {
+            return Ok(false);
+        }
+        let bytes = self.ranks.note(run, rank);
+        self.reserve(bytes).map(|()| true)
+    }
+
+    pub fn add(&mut self, row: Match) -> Result<(), String> {
+        if !row.needs_its_title() {
+            return self.count_and_keep(row);
+        }
+        self.reserve(bytes_of(&row))?;
+        self.held.push(row);
+        Ok(())
+    }
+
+    fn count_and_keep(&mut self, mut row: Match) -> Result<(), String> {
+        let counts = match has_rank_one(&row) {
+            true => self.of_rank_one.entry(row.run.clone()).or_default(),
+            false => &mut self.summary,
+        };
+        counts.matches += 1;
+        counts.note_q_value(&row);
         row.calculated_mass.take_if(|_| self.ignores_masses);
         row.delta_mass.take_if(|_| self.ignores_shifts);
         for reference in &row.references {
@@ -106,20 +136,36 @@ impl Table {
         }
         if let Some(q_value) = row.q_value {
             self.summary.confidence = Confidence::Stated;
-            self.summary.note_q_value(&row);
             if self.max_q.is_some_and(|max_q| q_value > max_q) {
                 return Ok(());
             }
         }
-        let remarks = row.remark.iter().chain(&row.fault).chain(&row.observed_shift);
-        let remarks: usize = remarks.map(String::len).sum();
-        let texts = remarks + row.run.len() + 3 * (row.spectrum.len() + row.notation.len());
+        self.reserve(bytes_of(&row))?;
         self.matches.push(row);
-        self.reserve(size_of::<Match>() + 2 * size_of::<Reference>() + texts)
+        Ok(())
+    }
+
+    fn settle_ranks(&mut self) -> Result<(), String> {
+        for row in std::mem::take(&mut self.held) {
+            self.kept_bytes -= bytes_of(&row);
+            if !row.rank.is_some_and(|rank| self.ranks.has_better(rank)) {
+                self.count_and_keep(row)?;
+            }
+        }
+        let ranks = std::mem::take(&mut self.ranks);
+        self.matches.retain(|row| !has_rank_one(row) || !ranks.count_from_zero_in(&row.run));
+        for (run, counts) in std::mem::take(&mut self.of_rank_one) {
+            if !ranks.count_from_zero_in(&run) {
+                self.summary.matches += counts.matches;
+                self.summary.lower_q_to(counts.lowest_q);
+            }
+        }
+        Ok(())
     }
 
     /// Makes the cut, once every row is known.
     pub fn finish(mut self) -> Result<Self, String> {
+        self.settle_ranks()?;
         if self.summary.confidence == Confidence::Unknown {
             super::least_margin::reject_weak_matches(&mut self.matches);
         }
@@ -168,9 +214,24 @@ impl Table {
     }
 }
 
+fn has_rank_one(row: &Match) -> bool {
+    row.rank.is_some_and(|rank| rank.number == 1.0)
+}
+
+fn bytes_of(row: &Match) -> usize {
+    let remarks = row.remark.iter().chain(&row.fault).chain(&row.observed_shift);
+    let remarks: usize = remarks.map(String::len).sum();
+    let texts = remarks + row.run.len() + 3 * (row.spectrum.len() + row.notation.len());
+    size_of::<Match>() + 2 * size_of::<Reference>() + texts
+}
+
 impl Summary {
     fn note_q_value(&mut self, row: &Match) {
-        if let Some(q_value) = row.q_value.filter(|_| !row.decoy && !row.rejected) {
+        self.lower_q_to(row.q_value.filter(|_| !row.decoy && !row.rejected));
+    }
+
+    fn lower_q_to(&mut self, q_value: Option<f64>) {
+        if let Some(q_value) = q_value {
             self.lowest_q = Some(self.lowest_q.map_or(q_value, |lowest| lowest.min(q_value)));
         }
     }

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 
 use super::columns::Columns;
 use super::pin_id::PinId;
+use super::ranks::Rank;
 use super::role::Role;
 use super::row::Match;
 use super::runs::{run_at_uri, run_path};
@@ -66,7 +67,7 @@ pub(super) fn read(
     let columns = find(&sheet.header)?;
     sheet.allow_stray_quotes();
     sheet.may_overflow = true;
-    if rules.columns.iter().any(|it| it.roles.contains(&Role::RowNames) && it.name.is_none()) {
+    if rules.columns.iter().any(|it| it.leaves_out(Role::RowNames)) {
         sheet.deny_row_names();
     }
     if rules.max_q.is_some() && columns.of(Role::QValue).is_none() && columns.score.is_none() {
@@ -183,13 +184,13 @@ impl Cells<'_> {
         table.add_run(&found.run)?;
         let (modified, plain) = (self.text(Role::Peptide), self.text(Role::PlainPeptide));
         let Some(notation) = modified.clone().or(plain.clone()) else { return Ok(None) };
-        // Percolator's results have ranked the matches anew, but keep the engine's ids.
-        let rank_in_id = their_id.as_ref().filter(|_| self.columns.is_pin).map(|id| id.rank as f64);
-        let rank = self.number(Role::Rank, "rank")?.or(rank_in_id);
+        found.rank = self.rank(&found, their_id.as_ref())?;
         // MaxQuant's evidence has rows without a spectrum, for peptides that it matched between runs.
         let is_transferred =
             self.columns.notation == Notation::MaxQuant && found.spectrum.is_empty();
-        if rank.is_some_and(|rank| rank > 1.0) || is_transferred {
+        if is_transferred
+            || !found.rank.map_or(Ok(true), |it| table.may_be_first(&found.run, it))?
+        {
             return Ok(None);
         }
 
@@ -239,7 +240,25 @@ impl Cells<'_> {
         // precursor can bear that out.
         let number = found.precursor_mz.and(found.references.iter().find_map(Reference::scan));
         found.references.extend(number.map(Reference::Ordinal));
+        if found.needs_its_title() {
+            let title = self.row.bytes(self.columns.of(Role::Id)).map(fields::string);
+            found.references = Vec::from_iter(title.map(Reference::Title));
+        }
         Ok(Some(Match { line: Some(self.row.line), notation, peptide: Some(peptide), ..found }))
+    }
+
+    fn rank(&self, found: &Match, id: Option<&PercolatorId<'_>>) -> Result<Option<Rank>, String> {
+        if let Some(number) = self.number(Role::Rank, "rank")? {
+            // An id that stands for the spectrum may end in the rank too.
+            let scan =
+                self.row.bytes(Some(self.columns.spectrum.0)).filter(|_| self.columns.is_pin);
+            let spectrum = scan.unwrap_or(found.spectrum.as_bytes());
+            return Ok(Some(Rank::stated(number, &found.run, spectrum)));
+        }
+        // Percolator's results have ranked the matches anew, but keep the engine's ids.
+        let scan = self.row.bytes(self.columns.of(Role::Scan));
+        let id = id.filter(|_| self.columns.is_pin);
+        Ok(id.map(|id| Rank::in_id(id.rank as f64, &found.run, (scan, id.scan))))
     }
 
     /// `flag` is the role's name in `--column`.
@@ -338,8 +357,8 @@ impl Cells<'_> {
 
     /// `None` if the columns of marks are blank. `is_tie` says that the row has several peptides.
     fn marked_as_decoy(&self, is_tie: bool) -> Result<Option<bool>, String> {
-        let read = |role, flag, decoy: &str, target: &str| {
-            let Some(cell) = self.text(role) else { return Ok(None) };
+        let read = |column, flag, decoy: &str, target: &str| {
+            let Some(cell) = self.row.text(column) else { return Ok(None) };
             let verdict = |mark: &str| {
                 let is_in = |marks: &str| marks.split(' ').any(|it| it.eq_ignore_ascii_case(mark));
                 (is_in(decoy) || is_in(target)).then(|| is_in(decoy))
@@ -352,17 +371,21 @@ impl Cells<'_> {
             });
             is_decoy.map(Some).ok_or_else(|| {
                 let what = format!("marks neither a decoy ({decoy}) nor a target ({target})");
-                format!("{}; {}", self.row.complaint(self.columns.of(role), &what), leave_out(flag))
+                format!("{}; {}", self.row.complaint(column, &what), leave_out(flag))
             })
         };
         let (decoy, target) = match self.columns.has_initials {
             true => ("1 true yes y + decoy d", "0 false no n - target t c target+decoy"),
             false => (fields::DECOY_MARKS, fields::TARGET_MARKS),
         };
-        let by_mark = read(Role::Decoy, "decoy", decoy, target).map_err(|why| {
-            format!("{why}. If T marks its targets, add --column label=NAME to that")
-        })?;
-        Ok(by_mark.max(read(Role::Label, "label", "-1 false f decoy d", "1 +1 true t target c")?))
+        let mut by_mark = None;
+        for &column in &self.columns.decoy_marks {
+            by_mark = by_mark.max(read(Some(column), "decoy", decoy, target).map_err(|why| {
+                format!("{why}. If T marks its targets, add --column label=NAME to that")
+            })?);
+        }
+        let label = self.columns.of(Role::Label);
+        Ok(by_mark.max(read(label, "label", "-1 false f decoy d", "1 +1 true t target c")?))
     }
 
     /// One in doubt counts as a decoy in an estimate of q-values, and is a problem if it passes.

@@ -81,7 +81,8 @@ impl Notation {
 
 fn with_any_list(text: &str, list: Option<&str>) -> (Parsed, bool) {
     let Some(list) = list else { return (Peptide::in_table(text), true) };
-    let shown = notation::parse(text).map_or(Vec::new(), |draft| draft.modifications);
+    let shown = notation::parse(&notation::without_flanks(text))
+        .map_or(Vec::new(), |draft| draft.modifications);
     let Some(sites) = SiteList::recognise(list, shown.is_empty()) else {
         return (Peptide::in_table(text), false);
     };

@@ -118,11 +118,15 @@ impl Peptide {
         if matches!(list, SiteList::Placed(listed) if listed.len() > MAX_LISTED) {
             return Err(PeptideError::TooLong);
         }
-        let mut scanned = notation::scan(text, usize::MAX)?;
+        let inner = match readers {
+            Readers::Current => notation::without_flanks(text),
+            Readers::Of030 => text.into(),
+        };
+        let mut scanned = notation::scan(&inner, usize::MAX)?;
         let (listed, is_listed_anew) = list.parse(&scanned.residues, readers)?;
         let is_split = listed.is_empty() && readers == Readers::Current && scanned.split_sum();
         let mut draft = scanned.place(readers)?;
-        draft.is_read_anew |= is_listed_anew || is_split;
+        draft.is_read_anew |= is_listed_anew || is_split || inner != text;
         draft.add_listed(listed);
         draft.finish()
     }

@@ -1,5 +1,7 @@
 //! The many ways to write modifications into a sequence, read by one forgiving scanner.
 
+use std::borrow::Cow;
+
 use super::modification::Termini;
 use super::placing::Placing;
 use super::{Draft, PeptideError, Site, sums};
@@ -32,6 +34,17 @@ pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
         }
         Some(text)
     })
+}
+
+/// Spectrum Mill and Scaffold put the residues around a peptide in brackets: `(K)PEPK(A)`.
+pub(super) fn without_flanks(text: &str) -> Cow<'_, str> {
+    let is_flank = |it: &[u8]| matches!(it, [b'(', residue, b')'] if b"ACDEFGHIKLMNPQRSTVWY-".contains(residue));
+    let peptide = text.trim();
+    let end = peptide.rfind(")/").map_or(peptide.len(), |at| at + 1);
+    match end > 6 && [0, end - 3].iter().all(|&at| is_flank(&peptide.as_bytes()[at..at + 3])) {
+        true => [&peptide[3..end - 3], &peptide[end..]].concat().into(),
+        false => text.into(),
+    }
 }
 
 pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {

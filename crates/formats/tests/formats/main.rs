@@ -14,6 +14,7 @@ mod doubtful_readings;
 mod engines;
 mod expansion;
 mod false_matches;
+mod first_ranks;
 mod identifications;
 mod invariants;
 mod joined_files;

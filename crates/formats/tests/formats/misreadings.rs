@@ -6,7 +6,7 @@ use crate::scenes::{deposit, deposit_with, mass, mz, peptide_number, run_of, spe
 use crate::{any_mass, as_entry, spectra};
 
 /// A spelling, its peptide, and what 0.3.0 made of it.
-const SPELLINGS: [[&str; 3]; 8] = [
+const SPELLINGS: [[&str; 3]; 10] = [
     ["M[+58.005480]DEFTYK", "[Acetyl]-M[Oxidation]DEFTYK", "[Carboxymethyl]-MDEFTYK"],
     ["C[+99.032029]DEFTYK", "[Acetyl]-C[Carbamidomethyl]DEFTYK", "C[+99.032029]DEFTYK"],
     ["K[+112.05243]STGGR", "[Propionyl]-K[Propionyl]STGGR", "K[Delta:H(8)C(6)O(2)]STGGR"],
@@ -15,6 +15,8 @@ const SPELLINGS: [[&str; 3]; 8] = [
     ["_S[Acetyl (Protein N-term)]DEFTYK_", "[Acetyl]-SDEFTYK", "S[Acetyl]DEFTYK"],
     ["K[Dimethyl@Any_N-term]DEFTYR", "[Dimethyl]-KDEFTYR", "K[Dimethyl]DEFTYR"],
     ["DEFTYK[Methyl (C-term)]", "DEFTYK-[Methyl]", "DEFTYK[Methyl]"],
+    ["(K)DEFTYK(A)", "DEFTYK", "[Lys-loss]-DEFTYK[A]"],
+    ["(R)DEFTYM(O)K(K)", "DEFTYM[Oxidation]K", "[R]-DEFTYM[Oxidation]K[Lys-loss]"],
 ];
 
 fn in_libraries(text: &str, readers: Readers) -> [String; 3] {
@@ -175,4 +177,17 @@ fn a_second_column_of_proteins_takes_no_target_away() {
         );
         deposit(&table, &run_of(&peptides)).saves(&["DEFTYK", second]);
     }
+}
+
+#[test]
+fn proteins_that_contradict_each_other_are_blamed_on_their_row() {
+    let table = "scan~peptide~q-value~protein~protein name\n1~DEFTYK~0.001~P1~DECOY_Q7\n";
+    deposit(table, &run_of(&["DEFTYK"])).fails("line 2 of the table");
+}
+
+#[test]
+fn a_fault_that_two_rows_repeat_is_still_named() {
+    let row = "1~DEFTYK~0.001~P1~DECOY_Q7\n";
+    let table = format!("scan~peptide~q-value~protein~protein name\n{row}{row}");
+    deposit(&table, &run_of(&["DEFTYK"])).fails("line 2 of the table");
 }
