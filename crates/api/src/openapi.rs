@@ -308,6 +308,7 @@ fn policy() {}
 #[utoipa::path(get, path = "/v1/removals", tag = "lab", responses(
     (status = 200, description = "The removals that this node and its reachable peers know of.", body = crate::Removals),
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The node has not caught up since it started. Try again.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn removals() {}
 

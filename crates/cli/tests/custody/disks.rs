@@ -240,3 +240,19 @@ async fn a_labs_folder_has_a_file_at_which_release_020_stops() {
     let format = std::fs::read(lab.data(LAB).join("revocations")).unwrap()[8];
     assert!(format > 9, "0.2.0 reads the formats up to 9");
 }
+
+#[tokio::test]
+async fn a_node_on_an_empty_disk_counts_no_deposits_before_it_has_caught_up() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    DIRECTORY.iter().for_each(|node| lab.mesh.kill(node));
+    lab.reboot(LAB, wipe);
+    let ask = async || curator.get("/v1/removals").await.map_err(|it| format!("{it:?}"));
+    assert_eq!(eventually(ask).await.status, 503);
+
+    DIRECTORY.iter().for_each(|node| lab.mesh.restart(node).unwrap());
+    let client = curator.client();
+    let removals = eventually(async || client.removals().await.map_err(|it| it.to_string())).await;
+    assert_eq!(removals.deposits, 1);
+}

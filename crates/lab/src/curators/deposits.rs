@@ -228,9 +228,13 @@ pub async fn removals(
     headers: HeaderMap,
 ) -> Result<Json<api::Removals>, Problem> {
     api.authorize(&headers)?;
+    let is_open = api.driver.status().borrow().is_open;
     if parameters(query)?.confirmed {
         // Only the directory knows of a retirement that has just been made.
         api.driver.request(Request::CatchUp).await?;
+    } else if !is_open {
+        // Its disk may be old or empty, so it waits as an upload does.
+        api.driver.request(Request::Admit).await?;
     }
     // The same exchange brings the peers' withdrawals.
     api.driver.request(Request::HearPolicies).await?;
