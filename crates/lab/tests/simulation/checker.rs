@@ -241,6 +241,7 @@ impl World {
             answer.missing
         );
         for (ordinal, member) in &covered {
+            self.check_covered_lines(member);
             let blocked_at = self.promises[member.id.0 as usize].blocked_everywhere_at;
             let is_blocked =
                 sent.researcher == ADA && blocked_at.is_some_and(|time| time <= sent.at);

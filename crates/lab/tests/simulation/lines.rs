@@ -7,6 +7,7 @@ use std::time::Duration;
 use directory::{DepositPage, RecordedDeposit};
 use library::Digest;
 use rand::prelude::*;
+use search::Member;
 use spectra::{Provenance, ShortDigest, shorten};
 use spectramesh_lab::machine::{DepositName, Fact, Refusal, Request, Response};
 
@@ -252,8 +253,7 @@ impl World {
             return;
         }
         for (_, run) in self.lines.of(lab) {
-            let is_removed = run.was_asked_to_withdraw
-                || !run.digests.is_disjoint(&self.promises[lab].asked_to_retire);
+            let is_removed = self.is_removed(lab, run);
             let is_late = |new: &RecordedDeposit| {
                 let count = new.reading.provenance.replaces.and_then(|old| run.retired.get(&old));
                 self.directory.restores == 0 && count.is_some_and(|count| *count < new.number)
@@ -266,6 +266,21 @@ impl World {
                 _ => assert!(!run.is_withdrawn, "a withdrawn run is searched"),
             }
         }
+    }
+
+    /// Whatever state of a lab an answer covers, a replacement leaves no gap in it.
+    pub fn check_covered_lines(&self, member: &Member) {
+        let lab = member.id.0 as usize;
+        let counted = || (1..=member.deposits).zip(self.directory.present_history(lab));
+        for (_, run) in self.lines.of(lab).filter(|_| self.directory.restores == 0) {
+            let own = Vec::from_iter(counted().filter(|it| run.digests.contains(it.1)));
+            let is_gone = !own.is_empty() && own.iter().all(|it| member.retired.contains(&it.0));
+            assert!(!is_gone || self.is_removed(lab, run), "an answer has no reading of a run");
+        }
+    }
+
+    fn is_removed(&self, lab: usize, run: &Run) -> bool {
+        run.was_asked_to_withdraw || !run.digests.is_disjoint(&self.promises[lab].asked_to_retire)
     }
 
     /// Some time after the last fault, in a lab that is a member.

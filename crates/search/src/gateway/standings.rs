@@ -2,6 +2,9 @@
 //!
 //! A lab owes every deposit that was acknowledged before the batch came. Two things can tell how many
 //! those are at most: a later read of the directory, and the lab's own word. The lower count will do.
+//!
+//! A retirement that is heard of meanwhile counts at once. It may be that of a replaced deposit, so
+//! the lab then also owes all deposits of the state that had it, or the run would be in no reading.
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -42,6 +45,8 @@ pub(super) struct Standing {
     /// The most deposits that one reply has covered.
     pub searched: Option<u32>,
     pub owed: Option<u32>,
+    /// So many deposits go with the retirements of its pin.
+    least_owed: u32,
     /// The view's bins show that so many deposits have nothing for the batch.
     pub spared: Option<u32>,
     pub has_vouched: bool,
@@ -81,7 +86,13 @@ impl Standing {
     }
 
     pub fn owe_at_most(&mut self, deposits: u32) {
-        self.owed = Some(self.owed.map_or(deposits, |owed| owed.min(deposits)));
+        let lowest = self.owed.map_or(deposits, |owed| owed.min(deposits));
+        self.owed = Some(lowest.max(self.least_owed));
+    }
+
+    fn owe_at_least(&mut self, deposits: u32) {
+        self.least_owed = self.least_owed.max(deposits);
+        self.owed = self.owed.map(|owed| owed.max(deposits));
     }
 
     fn count(&self) -> Option<u32> {
@@ -153,6 +164,11 @@ impl Standings {
                 self.pins.moved.insert(ordinal, own.clone());
                 continue;
             }
+            if let Some(joined) = &joined
+                && own.retired.len() != viewed.retired.len()
+            {
+                lab.owe_at_least(joined.deposits);
+            }
             self.pins
                 .moved
                 .extend(joined.filter(|it| !it.is_same_as(viewed)).map(|it| (ordinal, it)));
@@ -166,7 +182,7 @@ impl Standings {
             let will_vouch = lab.must_vouch && lab.awaited > 0;
             let may_do_better = match (lab.must_vouch, target.requires_lease(&newer.params)) {
                 (false, true) => lab.reason.is_none() || !is_same,
-                (true, false) => lab.reason.is_some_and(Reason::may_lie_in_vouching),
+                (true, false) => lab.reason.map_or(lab.least_owed > 0, Reason::may_lie_in_vouching),
                 _ => !is_same,
             };
             lab.spared = None;
@@ -186,6 +202,9 @@ impl Standings {
             || !named.is_of_another_era && !self[lab].is_of_another_era;
         let Some(joined) = known.joined(&state).filter(|_| is_one_history) else { return false };
         if !joined.is_same_as(known) {
+            if joined.retired.len() > known.retired.len() {
+                self[lab].owe_at_least(state.deposits);
+            }
             self.pins.moved.insert(lab, joined);
             if named.is_of_another_era {
                 self.note_another_era(lab);

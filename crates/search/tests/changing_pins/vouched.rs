@@ -150,7 +150,8 @@ fn search_without_a_read() -> Gateway {
 #[test]
 fn a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read() {
     let mut gateway = search_without_a_read();
-    (0..2).for_each(|lab| gateway.set_lab(lab, 11, &[4]));
+    gateway.set_lab(0, 11, &[4]);
+    gateway.set_lab(1, 11, &[]);
     let second = gateway.read().unwrap();
     assert_eq!(pins(&second), [(0, 11)]);
     assert!(!second.targets[0].requires_lease(&second.params));
@@ -160,7 +161,7 @@ fn a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read() 
     assert_eq!(hits(&answer), [(1, 9), (0, 7), (1, 5)]);
     assert_eq!(answer.missing, [(2, Reason::Stalled)].into());
     let counts = answer.roster.iter().map(|member| (member.deposits, member.retired.len()));
-    assert_eq!(Vec::from_iter(counts), [(11, 1), (10, 1), (10, 0)]);
+    assert_eq!(Vec::from_iter(counts), [(11, 1), (10, 0), (10, 0)]);
 }
 
 #[test]
@@ -188,4 +189,30 @@ fn a_lab_that_searches_less_than_it_names_is_asked_for_all_of_that() {
     gateway.name(0, 11, &[1], false);
     gateway.reply(&first, ALL, &[]);
     assert_eq!(pins(&gateway.next_request().unwrap()), [(0, 11)]);
+}
+
+/// Deposit 11 may have replaced deposit 4.
+#[test]
+fn a_retirement_that_a_read_brings_comes_with_the_deposits_before_it() {
+    let mut gateway = search_without_a_read();
+    gateway.set_lab(1, 11, &[4]);
+    let second = gateway.read().unwrap();
+    assert_eq!(pins(&second), [(0, 10), (1, 11)]);
+    gateway.reply(&second, &ALL[..2], &[(1, 9)]);
+    let answer = gateway.answer();
+    assert_eq!((counts(&answer), answer.missing.len()), (vec![10, 11, 10], 1));
+}
+
+#[test]
+fn a_retirement_that_a_lab_names_comes_with_the_deposits_before_it() {
+    let mut gateway = Gateway::new();
+    let first = gateway.submit(vouched(gateway.batch()));
+    assert!(gateway.read().is_none());
+    gateway.name(0, 11, &[4], false);
+    gateway.reply(&first, &[(0, AHEAD), (1, COVERED), (2, COVERED)], &[]);
+    let second = gateway.next_request().unwrap();
+    assert_eq!(pins(&second), [(0, 11)]);
+    gateway.reply(&second, &[(0, COVERED)], &[]);
+    let answer = gateway.answer();
+    assert_eq!((counts(&answer), answer.missing.len()), (vec![11, 10, 10], 0));
 }
