@@ -43,7 +43,7 @@ pub fn step(Services { inventory, peers, .. }: &mut Services) {
         if is_published && is_old_kept {
             continue;
         }
-        let sources = if is_published { vec![old] } else { line_from(old, inventory) };
+        let sources = if is_published { vec![old] } else { sources_for(new, old, inventory) };
         let own = line_from(new, inventory);
         // A withdrawal by 0.3.0 leaves no mark, and its context is erased only some seconds later.
         let sources =
@@ -64,6 +64,22 @@ pub fn inherit(new: Digest, old: Digest, source: Digest, ledger: &mut Ledger) {
     if let Some(version) = lacking.filter(|_| ledger.number_of(&new).is_some()) {
         ledger.contexts_mut().expect(new, version);
     }
+}
+
+/// Those from which `new` may take a context. A rival that is numbered after it and was never
+/// published has no receipt, and may be refused. The numbers show that even to a node which has yet
+/// to get the marks.
+pub fn sources_for(new: Digest, old: Digest, inventory: &Inventory) -> Vec<Digest> {
+    let (ledger, mut line) = (inventory.ledger(), line_from(old, inventory));
+    let last = ledger.number_of(&new).unwrap_or(u32::MAX).max(ledger.published());
+    let was_published = |it: &RecordedDeposit| {
+        let replaces = it.reading.provenance.replaces;
+        replaces.is_some_and(|name| ledger.has_mark(LineMark::Published(it.digest, name)))
+    };
+    let is_slower = |it: &RecordedDeposit| it.number > last && !was_published(it);
+    let record = |digest: &Digest| ledger.record(ledger.number_of(digest)?);
+    line.retain(|it| *it == old || !record(it).is_some_and(is_slower));
+    line
 }
 
 /// The deposit and all that have replaced it.

@@ -137,11 +137,10 @@ fn judge(
                 || lines.taken_over_by(it).is_some()
                 || lines.predecessor(it).is_some_and(|old| ledger.is_withdrawn(&old.digest))
         });
-        // A retired deposit that a curator has revived is erased like any that is replaced.
+        // A deposit that a curator has revived is erased like any that is replaced. So are those
+        // before it, which are still live if it was removed before it took over.
         let revived = lines.predecessor(own).filter(|old| {
-            ledger.is_retired(old.number)
-                && !ledger.is_withdrawn(&old.digest)
-                && ledger.has_mark(LineMark::Meant(digest, replaces))
+            !is_live(old, ledger) && ledger.has_mark(LineMark::Meant(digest, replaces))
         });
         let revived =
             revived.into_iter().flat_map(|old| lines.earlier(old).into_iter().chain([old]));

@@ -405,3 +405,53 @@ fn a_revival_by_030_inherits_no_context() {
         assert_eq!(world.first_machine().context_of(&next), None);
     }
 }
+
+#[test]
+fn a_replacement_that_loses_a_race_gives_the_winner_no_context() {
+    for (mut world, given) in worlds().zip(["mouse", ""].into_iter().cycle()) {
+        world.save([1]);
+        let (old, inherited) = (digest(1), world.give_first_deposit("human"));
+        let given = DepositContext::decode(given).unwrap();
+        let refused = DepositContext::decode("rat").unwrap();
+        for (new, context) in [(digest(2), given.clone()), (digest(3), refused)] {
+            world.mean_to_replace(new);
+            let subject =
+                ContextOf::Replacement { new, old, name: shorten(&old), emptied: Vec::new() };
+            world.request(0, Request::SetContext(subject, context), |_, it| assert!(it.is_ok()));
+            world.run_for(ms(3000));
+        }
+        world.promises[0].contested.insert(digest(3));
+        [2, 3].into_iter().for_each(|file| world.record_replacement(file));
+        world.find_replacement(digest(2), None);
+        assert_eq!(world.published(), (3, vec![1, 3]));
+        let kept = &world.first_machine().context_of(&digest(2)).unwrap().context;
+        assert_eq!(*kept, if given.is_empty() { inherited } else { given });
+    }
+}
+
+#[test]
+fn the_revival_of_a_reading_that_never_took_over_withdraws_the_one_that_stayed() {
+    for mut world in worlds() {
+        world.save([1]);
+        let of_second = Provenance { replaces: Some(shorten(&digest(2))), ..Default::default() };
+        world.mean_to_replace(digest(2));
+        world.request(0, Request::MeanToReplace(digest(3), shorten(&digest(2))), |_, _| ());
+        world.run_for(ms(3000));
+        world.promises[0].asked_to_withdraw.extend([1, 2, 3].map(digest));
+        world.record_replacement(2);
+        world.change_lab(0, None, LabChange::Record(describe_as(digest(3), of_second))).unwrap();
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        world.directory.state.apply(retirement).unwrap();
+        world.send(0, Event::SyncRequested);
+        world.run_for(ms(30_000));
+        assert_eq!(world.published(), (3, vec![3]));
+
+        let next = world.first_machine().recognise(digest(3), None).next;
+        let name = world.first_machine().revival_of(3).unwrap().1;
+        world.request(0, Request::MeanToReplace(next, name), |_, _| ());
+        let revival = Provenance { replaces: Some(name), ..Default::default() };
+        world.store_file(0, (next, revival), |_, _| ());
+        world.run_for(ms(30_000));
+        assert_eq!(world.published(), (4, vec![1, 2, 3]));
+    }
+}

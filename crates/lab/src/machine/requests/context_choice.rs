@@ -7,7 +7,7 @@ use library::Digest;
 
 use super::commit::refuse_removed;
 use crate::machine::contexts::VersionedContext;
-use crate::machine::inheritance::{line_from, recorded_heir, waiting_heirs};
+use crate::machine::inheritance::{line_from, recorded_heir, sources_for, waiting_heirs};
 use crate::machine::inventory::Inventory;
 use crate::machine::lines::Fate;
 use crate::machine::protocol::ContextOf;
@@ -65,7 +65,7 @@ pub fn choose(
         ContextOf::Replacement { old, emptied, .. } if given.is_empty() => (*old, emptied),
         _ => return Ok(write(given.clone())),
     };
-    let line = line_from(old, inventory).into_iter();
+    let line = sources_for(digest, old, inventory).into_iter();
     let own = contexts.known(&digest);
     let Some(source) = contexts.highest(line.filter(|it| !ledger.is_withdrawn(it))) else {
         // An earlier upload that failed may have left one. After a withdrawal, only a peer may have it.
