@@ -11,7 +11,7 @@ use crate::files::{self, PRECURSORS, digest};
 use crate::world::{Host, World, ms};
 
 /// The backup of a directory that knows the labs, and no deposit.
-const EMPTY: usize = 1;
+pub const EMPTY: usize = 1;
 
 /// Each has one lab, of one to three nodes, and no slow messages.
 pub fn worlds() -> impl Iterator<Item = World> {

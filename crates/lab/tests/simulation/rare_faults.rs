@@ -1,0 +1,83 @@
+//! Open bugs that about one random schedule in a million reaches.
+
+use context::DepositContext;
+use directory::LabChange;
+use spectramesh_lab::machine::{ContextOf, Event, Request};
+
+use crate::files::{PRECURSORS, describe_as, digest};
+use crate::half_done_lines::of_a_replacement;
+use crate::two_histories::{EMPTY, worlds};
+use crate::world::{Host, World, ms};
+
+fn lab_of(nodes: usize) -> World {
+    worlds().find(|world| world.nodes.len() == nodes).unwrap()
+}
+
+/// G34, which is open.
+#[test]
+#[should_panic(expected = "an answer is not exact")]
+fn a_deposit_whose_withdrawal_is_lost_everywhere_is_searched_like_any_other() {
+    let mut world = lab_of(1);
+    let empty = world.copy_disks();
+    world.save([1, 2]);
+    // A lab that has contexts to give back does so before it gives back its withdrawals.
+    world.give_first_deposit("mouse");
+    world.promises[0].asked_to_withdraw.insert(digest(2));
+    world.withdraw_number(2, None);
+    world.go_back(EMPTY, None);
+    world.start_node(0);
+    world.run_until(|it| it.directory.page(0).is_ok_and(|page| page.count == 2));
+    world.directory.backups.push(world.directory.state.clone());
+    world.go_back(EMPTY + 1, Some(empty));
+    world.restart_gateway(0);
+    world.start_lab();
+    world.save([1, 2]);
+    world.search_for(0, "bo", &[digest(2)[0] % PRECURSORS], 100);
+    world.run_for(ms(1000));
+}
+
+/// G35, which is open.
+#[test]
+#[should_panic(expected = "a late write has brought the old key back")]
+fn a_context_stays_under_the_new_key() {
+    let mut world = lab_of(1);
+    world.save([1]);
+    world.give_first_deposit("mouse");
+    let recorded = |world: &World| world.directory.page(0).unwrap().deposits[0].name.clone();
+    let late = recorded(&world);
+    world.stop_node(0, false);
+    world.contexts.keys.insert(0, 1);
+    world.start_lab();
+    let resealed = recorded(&world);
+    assert_ne!(resealed, late);
+    world.change_lab(0, None, LabChange::Name(vec![(digest(1), late)])).unwrap();
+    world.run_for(ms(120_000));
+    assert_eq!(recorded(&world), resealed, "a late write has brought the old key back");
+}
+
+/// G37, which is open. The first node saves the context as one of 0.3.0 does.
+#[test]
+#[should_panic(expected = "the given context is lost")]
+fn a_node_that_has_missed_the_context_of_a_replacement_by_030_leaves_it_alone() {
+    let mut world = lab_of(3);
+    world.save([1]);
+    world.give_first_deposit("rat");
+    world.give_first_deposit("human");
+    let (next, until) =
+        (world.first_machine().recognise(digest(1), None).next, world.now + ms(9000));
+    for (one, other) in [(0, 2), (1, 2), (2, 0), (2, 1)] {
+        world.cuts.extend([((Host::Node(one), Host::Node(other)), until)]);
+    }
+    let given = DepositContext::decode("mouse").unwrap();
+    let giving = Request::SetContext(ContextOf::Upload(next), given.clone());
+    world.request(0, giving, |_, outcome| assert!(outcome.is_ok()));
+    world.run_for(ms(5000));
+    world.promises[0].asked_to_withdraw.insert(digest(1));
+    world.store_file(0, (next, of_a_replacement()), |_, _| ());
+    world.change_lab(0, None, LabChange::Record(describe_as(next, of_a_replacement()))).unwrap();
+    world.send(2, Event::SyncRequested);
+    world.run_for(ms(60_000));
+    assert_eq!(world.published(), (2, vec![1]));
+    let kept = &world.first_machine().context_of(&next).unwrap().context;
+    assert_eq!(*kept, given, "the given context is lost");
+}
