@@ -63,6 +63,16 @@ The first column gives the subject of the report that had the lead. A verdict "b
 On earlier schedules, the lab's simulation `no_confirmed_context_is_undone_or_lost` failed on about one seed in 3,000, with "a run has no deposit" or "a recorded deposit is on no disk".
 Those failures did not show again in 45,000 later seeds. Nobody has traced them, so we do not know that their cause is gone.
 
+## From the lab's simulation
+
+Of about a million new schedules, 22 failed. Thirteen were G34 to G37. These are the others:
+
+- Five had "an ordinary restore needs an operator", which is how F783 shows. We did not trace them.
+- In one, at level 15, all three nodes got other disks, and a withdrawn run came back. That is S15.
+- In 41003071 the checker was wrong. A lone node's damaged ledger lost the context of a replacement that had no receipt, which then inherited. The checker now allows that exactly where it allows no context at all.
+- In 41027260 an index keeps another reading than is recorded. The record and the file are both lost, the file is sent again with other flags, and the node restarts before it has a number.
+  The model's index is that of 0.3.0, which does not know its readings. A later one does, and is dropped. It has not been staged.
+
 ## From the work on level 16
 
 None of these has been staged.

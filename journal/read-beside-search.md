@@ -16,7 +16,7 @@ Five mechanisms mended a pin that was out of date: extension, the next try, the 
 | **A lab names its state and vouches if that is free. Each reply is verified for each spectrum** | Chosen |
 
 A lab of one or two nodes needs nobody's word to vouch, so the usual reply says nothing more than before. Only the exceptions are listed: labs beyond their pins, and labs that were spared or have three nodes.
-A lab owes the lower of the read's count and its own word.
+A lab owes the lower of the read's count and its own word, unless the higher comes with a retirement ([G32](bugs/G32-answer-has-neither-reading.md)).
 
 **One rule.** A merged list over too much data is still exact if none of the surplus is in it. So a retirement, a suspension or a lost lab matters only for the spectra in whose top k it has a hit.
 A threshold matters only if it is above the final k-th score. `findings.rs` checks just these two things, and the rest is asked again. [Guessed thresholds](guessed-thresholds.md) then needed no rule of their own.

@@ -1,6 +1,6 @@
 # G31: Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it
 
-An independent tester of the core found it. It is open, and no fix has been tried.
+An independent tester of the core found it. It is open. No fix has been tried, since we found no small one: the directory would have to publish the new deposit and withdraw the old in one entry, and only once two nodes have the withdrawal.
 
 **Promises.** `deposits.md`: "One of the two readings is searched at every moment" (it names both being searched only as the exception `half_replaced`). BRIEF-3, "no duplicates".
 The answer is exact over the deposits that its coverage names. So if "one of the two" means "at least one", this is only a fault of the guide, which no longer warns of it as that of 0.3.0 did.

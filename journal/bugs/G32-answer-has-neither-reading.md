@@ -1,6 +1,6 @@
 # G32: An answer covers a lab, and has neither reading of a run that is being replaced
 
-An independent tester of the core found it. It is open, and no fix has been tried.
+An independent tester of the core found it.
 
 **Promises.** BRIEF-2, BRIEF-4 ("never silently incomplete"), SAVE-10, and `deposits.md`: "One of the two readings is searched at every moment".
 
@@ -9,15 +9,21 @@ The lab was never in that state: its count is from before the replacement, and i
 
 **How often.** Three runs of three labs, in two answers (one `complete`, one `partial` with those labs covered), in one of 11 records.
 Both came as the directory recovered from a cut of replicas.
-**No probe shows it yet.** Our attempt at one passed in all its variants. It holds the batch up before the lab has searched, which is probably the wrong order.
 
-**Likely cause** (from reading, not confirmed). `crates/search/src/gateway/standings.rs`. `renew` (148-160) and `hear` join a later state into the pins, with the longer list of retirements (260).
-But `owe_at_most` (83) keeps the lowest count, and `count` (87), `target` (211) and `into_roster` (227) use that count with those later retirements.
+**Cause.** A gateway takes in a later state of a lab while a batch is under way, from a read of the directory or from the lab's own word (`search/gateway/standings.rs`).
+It took that state's retirements at once, but let the lab owe the lowest count that it had heard. So it joined a count from before a replacement with the retirements from after it.
 
-**To try next.** Cut a gateway from the directory. Let lab A answer and vouch, while a paused lab B keeps the batch open. Replace at A, and heal, so that the batch is renewed.
+## Fix
 
-**0.3.0.** Not tried.
+A lab owes all deposits of the state whose retirements its pin has. If it has searched fewer, it is asked again, and is missing if it cannot answer in time.
+We did not ignore the later retirements instead, since a read may bring one that was confirmed before the batch came.
 
 ## Tests
 
-It has none yet.
+The quick tests are `a_retirement_that_a_read_brings_comes_with_the_deposits_before_it` and `a_retirement_that_a_lab_names_comes_with_the_deposits_before_it`.
+The lab's simulation now checks that no answer has a gap in a run, although its usual schedules pass that without the fix too. No probe shows it on real processes: our attempt held the batch up before the lab had searched, and passed.
+`a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read` had expected this very state of a second lab. That lab now only gains a deposit there, and is still not asked again.
+
+## Cost
+
+A lab that has both gained and retired a deposit while a batch is under way may search that batch twice.

@@ -9,10 +9,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
-| G33 | [A `--replace` that waits for a node on an empty disk is refused](G33-replace-at-a-starting-node-is-refused.md) |
-| G32 | [An answer covers a lab, and has neither reading of a run that is being replaced](G32-answer-has-neither-reading.md) |
-| G30 | [A refused replacement gives its context to the one that won](G30-refused-replacement-gives-its-context-away.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
+| G34 | [A deposit whose withdrawal is lost everywhere is counted, but not searched](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
+| G35 | [A late write puts the directory's copy of a context back under a lost key](G35-late-write-brings-an-old-key-back.md) |
+| G37 | [A replacement at a node of 0.3.0 can get the old context in place of its own](G37-replacement-by-0-3-0-loses-its-given-context.md) |
 | P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
@@ -705,6 +705,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G9 | [A run that is withdrawn at a `damaged` lab comes back as its replacement, once a later disk mends the lab](G9-later-disk-revives-a-withdrawn-run.md) |
 | G10 | [An unfinished `--replace` brings a retired run back](G10-unfinished-replacement-revives-a-retired-run.md) |
 | G17 | [A `--replace` that a proxy delivers late withdraws a later reading that has a receipt](G17-late-replace-withdraws-a-later-reading.md) |
+| G30 | [A refused replacement gives its context to the one that won](G30-refused-replacement-gives-its-context-away.md) |
+| G32 | [An answer covers a lab, and has neither reading of a run that is being replaced](G32-answer-has-neither-reading.md) |
+| G33 | [A `--replace` that waits for a node on an empty disk is refused](G33-replace-at-a-starting-node-is-refused.md) |
+| G36 | [The revival of a reading that never took over doubles its run](G36-revival-leaves-an-earlier-reading.md) |
 | G20 | [The loser of two racing `--replace` commands can never deposit its files](G20-outrun-replacement-is-barred.md) |
 | G21 | [A late `--replace` erased the deposit that its curator had since confirmed](G21-late-replace-erases-a-kept-deposit.md) |
 | G22 | [A `--replace=N` that is still retrying brings a retired run back](G22-retried-replacement-revives-a-retired-run.md) |
