@@ -435,7 +435,7 @@ fn the_revival_of_a_reading_that_never_took_over_withdraws_the_one_that_stayed()
         world.save([1]);
         let of_second = Provenance { replaces: Some(shorten(&digest(2))), ..Default::default() };
         world.mean_to_replace(digest(2));
-        world.request(0, Request::MeanToReplace(digest(3), shorten(&digest(2))), |_, _| ());
+        world.request(0, Request::MeanToReplace(digest(3), shorten(&digest(2)), None), |_, _| ());
         world.run_for(ms(3000));
         world.promises[0].asked_to_withdraw.extend([1, 2, 3].map(digest));
         world.record_replacement(2);
@@ -448,7 +448,7 @@ fn the_revival_of_a_reading_that_never_took_over_withdraws_the_one_that_stayed()
 
         let next = world.first_machine().recognise(digest(3), None).next;
         let name = world.first_machine().revival_of(3).unwrap().1;
-        world.request(0, Request::MeanToReplace(next, name), |_, _| ());
+        world.request(0, Request::MeanToReplace(next, name, None), |_, _| ());
         let revival = Provenance { replaces: Some(name), ..Default::default() };
         world.store_file(0, (next, revival), |_, _| ());
         world.run_for(ms(30_000));
