@@ -110,3 +110,12 @@ None of these has been tried.
 - In a lab of mixed releases, the same file sent twice may get a misleading 503.
 - `replace=N` may get a misleading 409 if that deposit has just been replaced.
 - The directory's error `Overtaken` maps to 403.
+
+## From the last tester of clients and files
+
+None of these has been tried.
+
+- Comet's text tables that were joined may lose the second run's name.
+- A background peptide may span a `*`.
+- mzSpecLib's "possible charge state" may be taken for the charge.
+- `lab watch` may not pair `run_uncalibrated.mzML` with its table.

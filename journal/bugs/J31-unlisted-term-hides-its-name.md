@@ -12,7 +12,7 @@ One test decided both whether the bracket matches by itself, and whether the nam
 
 ## Fix
 
-A deposit's value is also found by the name before any bracket with a colon, as in 0.3.0. A filter's value is not widened so. It costs nothing.
+A deposit's value is also found by the name before any bracket in the shape of a term. At first any bracket with a colon counted, which caused [X36](X36-remark-in-brackets-is-dropped.md). A filter's value is not widened so. It costs nothing.
 
 ## Tests
 

@@ -588,6 +588,15 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K42, X10 | [Searches took a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
 | X20 | [One slow lab got a large batch refused at any deadline](X20-slow-lab-gets-a-large-batch-refused.md) |
 | X21 | [Honest labs were `overloaded`, since they share a ration of long texts](X21-honest-labs-exhaust-their-leafs-ration.md) |
+| X30 | [`lab watch --prefiltered` took the engine's raw output in place of the filtered table](X30-prefiltered-watch-takes-the-raw-table.md) |
+| X31 | [The matches that MaxQuant had rejected were saved from `msmsScans.txt`](X31-maxquants-rejected-scans-are-saved.md) |
+| X32 | [A run stayed synthetic after its SDRF file was corrected to `not synthetic`](X32-corrected-sheet-leaves-a-run-synthetic.md) |
+| X33 | [A replacement kept the disease and the country that its SDRF file withheld](X33-replacement-inherits-withheld-fields.md) |
+| X34 | [A modification was saved on another residue than the one that its list named](X34-listed-letter-is-not-compared.md) |
+| X35 | [A runner-up was saved in place of a best match that a check had left out](X35-runner-up-takes-a-left-out-matchs-place.md) |
+| X36 | [A filter for `COVID-19` found `COVID-19 (PCR: negative)`](X36-remark-in-brackets-is-dropped.md) |
+| X37 | [Python found nothing in silence for a filter by `None`, or as of an answer without labs](X37-python-searches-for-nothing-in-silence.md) |
+| X38 | [Runs whose SDRF file listed TMT2plex, iodoTMT6plex or TMT10plex got the label TMT6plex](X38-other-tags-are-called-tmt6plex.md) |
 | X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | K38 | [Guessed thresholds gave away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |

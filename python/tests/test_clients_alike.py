@@ -167,3 +167,14 @@ def test_connections_that_have_gone_silent_are_given_up():
             assert client.lookup(PLAIN).coverage.complete
         finally:
             server.shutdown()
+
+
+@pytest.mark.parametrize("value", [None, ["human", None], float("nan"), b"human", True])
+def test_a_filter_by_something_that_is_no_text_is_refused(mesh, queries, value):
+    with pytest.raises(TypeError, match="organism"):
+        spectramesh.Client(mesh.url, mesh.token).search(queries, where={"organism": value})
+
+
+def test_as_of_a_search_that_covered_no_lab_is_refused(mesh, queries):
+    with pytest.raises(ValueError, match="covered no lab"):
+        spectramesh.Client(mesh.url, mesh.token).search(queries, as_of={})

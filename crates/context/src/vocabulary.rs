@@ -80,6 +80,19 @@ fn is_term(text: &str) -> bool {
     })
 }
 
+/// Whether it has the shape of a term of any ontology, as `ICD10CM:B54.1` and `txid:562` have.
+/// A ratio, a remark like `PCR:negative` and a small setting like `Ct:38.5` have not.
+fn may_be_a_term(text: &str) -> bool {
+    let is_of_a_term = |it: char| it.is_ascii_alphanumeric() || "-_.:".contains(it);
+    let has_shape = text.split_once(':').is_some_and(|(ontology, id)| {
+        let code = id.split(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or(id);
+        ontology.starts_with(char::is_alphabetic)
+            && code.len() >= 3
+            && code.matches(char::is_numeric).count() >= 2
+    });
+    has_shape && text.chars().all(is_of_a_term) || is_term(&text.replace(' ', ""))
+}
+
 /// The term that an accession such as `NCBITaxon_9606`, or its address, stands for.
 pub fn term_from(accession: &str) -> Option<String> {
     let term = accession.rsplit('/').next()?.replace(' ', "").replace('_', ":");
@@ -113,7 +126,7 @@ pub(crate) fn keys(field: Field, value: &str) -> Vec<String> {
 pub(crate) fn keys_of_deposit(field: Field, value: &str) -> Vec<String> {
     let names = alternatives(value).filter_map(|one| {
         let (name, bracket) = one.strip_suffix(')')?.rsplit_once('(')?;
-        bracket.contains(':').then_some(name)
+        may_be_a_term(bracket).then_some(name)
     });
     let years =
         alternatives(value).filter_map(|it| it.get(..4).filter(|_| field == Field::Collected));
@@ -208,6 +221,20 @@ mod tests {
             (Country, "Niger", "Nigeria"),
         ] {
             assert!(!is_same(field, one, other), "{one} is not {other}");
+        }
+    }
+
+    #[test]
+    fn a_deposit_is_found_by_the_name_before_a_term_but_not_before_a_remark() {
+        let is_found = |bracket: &str| {
+            let own = keys_of_deposit(Disease, &format!("malaria ({bracket})"));
+            keys(Disease, "malaria").iter().all(|key| own.contains(key))
+        };
+        for term in ["ICD10CM:B54", "ICD-10:B50.9", "UMLS:C0024530", "txid:562", "DOID: 12365"] {
+            assert!(is_found(term), "{term}");
+        }
+        for remark in ["PCR: negative", "PCR:negative", "1:10", "1:1000", "NCE:28", "Ct:38.5"] {
+            assert!(!is_found(remark), "{remark}");
         }
     }
 }

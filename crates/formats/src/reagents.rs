@@ -4,11 +4,19 @@ use std::collections::BTreeSet;
 
 use crate::sheet::fold;
 
-/// Unimod's name for the isobaric tag of this name.
+/// Sets of one chemistry, which Unimod calls by the first name. Each has the channels of those before.
+const TMT: [&str; 3] = ["TMT6plex", "TMT10plex", "TMT11plex"];
+
+/// Our name for the isobaric tag of this name.
 pub(crate) fn tag_named(name: &str) -> Option<&'static str> {
     Some(match &*fold(name) {
         "tmtpro" | "tmt16plex" | "tmt18plex" | "unimod2016" => "TMTpro",
-        "tmt6plex" | "tmt10plex" | "tmt11plex" | "unimod737" => "TMT6plex",
+        "tmt2plex" | "unimod738" => "TMT2plex",
+        "tmt6plex" | "unimod737" => "TMT6plex",
+        "tmt10plex" => "TMT10plex",
+        "tmt11plex" => "TMT11plex",
+        "iodotmt6plex" | "unimod1342" => "iodoTMT6plex",
+        "cystmt6plex" | "unimod985" => "cysTMT6plex",
         "itraq8plex" | "unimod730" => "iTRAQ8plex",
         "itraq4plex" | "unimod214" => "iTRAQ4plex",
         _ => return None,
@@ -21,15 +29,22 @@ pub(crate) fn reagent_of<'a>(
     labels: impl Iterator<Item = &'a String>,
     tags: &BTreeSet<&'static str>,
 ) -> Result<Option<&'static str>, String> {
-    let Some(smallest) = smallest_set(&Vec::from_iter(labels.map(|label| fold(label)))) else {
-        return Ok(None);
-    };
-    let Some(own_tag) = tag_named(smallest) else { return Ok(Some(smallest)) };
-    match (own_tag, &Vec::from_iter(tags.iter().copied())[..]) {
-        _ if tags.is_empty() || tags.contains(own_tag) => Ok(Some(smallest)),
-        ("TMT6plex", [larger @ "TMTpro"]) | ("iTRAQ4plex", [larger @ "iTRAQ8plex"]) => {
-            Ok(Some(larger))
-        }
+    let labels = Vec::from_iter(labels.map(|label| fold(label)));
+    let Some(smallest) = smallest_set(&labels) else { return Ok(None) };
+    if tags.is_empty() || tag_named(smallest).is_none() {
+        return Ok(Some(smallest));
+    }
+    let size = |set: &str| TMT.iter().position(|it| *it == set);
+    if let Some((own, listed)) = size(smallest).zip(tags.iter().filter_map(|it| size(it)).max()) {
+        return Ok(Some(TMT[own.max(listed)]));
+    }
+    let is_of_duplex = |label: &String| ["tmt126", "tmt127", "tmt127c"].contains(&label.as_str());
+    match (smallest, &Vec::from_iter(tags.iter().copied())[..]) {
+        _ if tags.contains(smallest) => Ok(Some(smallest)),
+        (_, [tag @ "TMT2plex"]) if labels.iter().all(is_of_duplex) => Ok(Some(tag)),
+        (_, [tag @ "TMTpro"]) if TMT.contains(&smallest) => Ok(Some(tag)),
+        ("TMT6plex", [tag @ ("iodoTMT6plex" | "cysTMT6plex")])
+        | ("iTRAQ4plex", [tag @ "iTRAQ8plex"]) => Ok(Some(tag)),
         (_, others) => Err(format!(
             "its channels are those of {smallest}, but its modifications have {}",
             others.join(" and ")
@@ -72,5 +87,19 @@ mod tests {
         assert_eq!(of("TMT16", ""), Ok(Some("TMTpro")));
         assert_eq!(of("TMT12", ""), Ok(None));
         assert!(of("TMT134N", "TMT6plex").unwrap_err().contains("TMTpro, but"));
+    }
+
+    #[test]
+    fn a_tag_that_names_its_set_is_not_taken_for_tmt6plex() {
+        let of = |other: &str, tag| {
+            let labels = ["TMT126", other].map(String::from);
+            reagent_of(labels.iter(), &tag_named(tag).into_iter().collect())
+        };
+        for tag in ["TMT2plex", "TMT6plex", "iodoTMT6plex", "TMT10plex", "TMT11plex"] {
+            assert_eq!(of("TMT127", tag), Ok(Some(tag)));
+        }
+        assert_eq!(of("TMT127C", "UNIMOD:738"), Ok(Some("TMT2plex")));
+        assert_eq!(of("TMT131C", "TMT10plex"), Ok(Some("TMT11plex")));
+        assert!(of("TMT131", "TMT2plex").is_err() && of("TMT127N", "iodoTMT6plex").is_err());
     }
 }

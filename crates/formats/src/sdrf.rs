@@ -80,6 +80,8 @@ pub struct ListedContext {
     /// The fields that have a column but get no value, so that an earlier one must go. Where a cell
     /// had to be left out, with the reason.
     pub unset: Vec<(Field, Option<String>)>,
+    /// Only the column of synthetic peptides speaks of the origin, and no row says `synthetic`.
+    pub denies_synthetic: bool,
 }
 
 /// What an SDRF file says of each of its data files.
@@ -430,7 +432,8 @@ fn context_from(values: &Values) -> ListedContext {
             Err(reason) => unset.push((field, Some(reason))),
         }
     }
-    ListedContext { context, unset }
+    let denies_synthetic = values.get(&Field::Origin).is_some_and(|said| !said.is_addressed);
+    ListedContext { context, unset, denies_synthetic }
 }
 
 #[cfg(test)]
@@ -455,11 +458,12 @@ mod tests {
             "Cy / NT=Vicugna pacos;AC=NCBITaxon:30538 / not available / 2Y / not applicable / 03.11.2026 / label free sample / LTQ / A.2.d.zip",
         ]);
         let sdrf = sdrf.unwrap();
-        let ListedContext { context: first, unset: warnings } =
+        let ListedContext { context: first, unset: warnings, .. } =
             sdrf.context_of("a.1.mzML.gz").unwrap().unwrap();
         let wanted = "Homo sapiens\t\tCOVID-19 | normal\tKenya\t2026-11\tQ Exactive\t\tTMT10plex";
         assert_eq!((first.encoded(), warnings.len()), (wanted, 0));
-        let ListedContext { context: second, unset } = sdrf.context_of("A.2.mgf").unwrap().unwrap();
+        let ListedContext { context: second, unset, .. } =
+            sdrf.context_of("A.2.mgf").unwrap().unwrap();
         let warnings = Vec::from_iter(unset.into_iter().filter(|(_, why)| why.is_some()));
         let wanted = "Vicugna pacos (NCBITaxon:30538)\t\t\t\t\tLTQ\t\tlabel free sample";
         assert_eq!((second.encoded(), warnings[0].0), (wanted, Field::Collected));
@@ -494,7 +498,7 @@ mod tests {
         for (cells, is_explained) in
             [("anonymized / Kenya", false), ("Kisumu / ", true), ("Kenya / Gulu, Uganda", true)]
         {
-            let ListedContext { context, unset } = of(cells);
+            let ListedContext { context, unset, .. } = of(cells);
             assert!(context.is_empty(), "{cells}");
             assert_eq!((unset[0].0, unset[0].1.is_some()), (Field::Country, is_explained));
         }
@@ -565,7 +569,7 @@ mod tests {
     fn one_unclear_place_leaves_its_run_without_a_country() {
         let header = "characteristics[country] / comment[data file]";
         let sdrf = read(&[header, "Kenya / a.raw", "UG, Gulu / a.raw"]).unwrap();
-        let ListedContext { context, unset } = sdrf.context_of_all();
+        let ListedContext { context, unset, .. } = sdrf.context_of_all();
         assert!(context.is_empty() && unset[0].1.as_ref().unwrap().contains("Gulu"));
     }
 
@@ -693,9 +697,10 @@ mod tests {
     fn a_library_is_synthetic_only_if_all_its_rows_are() {
         let header = "characteristics[synthetic peptide] / comment[data file]";
         let sdrf = read(&[header, "not synthetic / a.raw", "synthetic / b.raw"]).unwrap();
-        let ListedContext { context, unset } = sdrf.context_of_all();
+        let ListedContext { context, unset, .. } = sdrf.context_of_all();
         assert!(context.is_empty() && unset[0].1.as_ref().unwrap().contains("only some"));
-        assert_eq!(sdrf.context_of("a.mgf").unwrap(), Ok(ListedContext::default()));
+        let denial = ListedContext { denies_synthetic: true, ..ListedContext::default() };
+        assert_eq!(sdrf.context_of("a.mgf").unwrap(), Ok(denial));
         let synthetic = sdrf.context_of("b.mgf").unwrap().unwrap().context;
         assert_eq!(synthetic.get(Field::Origin), Some("synthetic"));
     }
@@ -706,7 +711,7 @@ mod tests {
             "characteristics[disease] / characteristics[collection date] / comment[data file]";
         for patient in ["anonymized / anonymized", "not available / 2026-01-15/2026-06-30"] {
             let sdrf = read(&[header, "normal / 2026-01 / a.raw", &format!("{patient} / a.raw")]);
-            let ListedContext { context, unset } = sdrf.unwrap().context_of_all();
+            let ListedContext { context, unset, .. } = sdrf.unwrap().context_of_all();
             assert!(context.is_empty(), "{patient}");
             assert_eq!(unset.iter().filter(|(_, why)| why.is_some()).count(), 2);
         }
@@ -769,7 +774,7 @@ mod tests {
             read(&[header, "NA / a.raw", &format!("{other} / a.raw")]).unwrap().context_of_all()
         };
         for other in ["ZA", "NA"] {
-            let ListedContext { context, unset } = of(other);
+            let ListedContext { context, unset, .. } = of(other);
             assert!(context.is_empty() && unset[0].1.as_ref().unwrap().contains("Namibia"));
         }
         assert_eq!(of("Kenya").context.get(Field::Country), Some("Kenya"));

@@ -281,6 +281,8 @@ class Client:
         matches: MatchCollector | None = None,
     ) -> Answer:
         given = {name: value for name, value in options.items() if value is not None}
+        if given.get("as_of") == {}:
+            raise ValueError("the search of `as_of` covered no lab")
         if isinstance(after, Answer) and not includes(after.options.get("where") or {}, given.get("where", {})):
             cause = "the earlier answer's `where` may have left out some that are wanted now"
             warnings.warn(f"in spite of `after`, all deposits are searched, because {cause}", stacklevel=3)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from numbers import Integral
 from typing import Any
 
 FIELDS = ["organism", "tissue", "disease", "country", "collected", "instrument", "fragmentation", "label", "dataset", "origin"]
@@ -27,7 +28,7 @@ def lists_of(where: Where | None) -> dict[str, list[str]] | None:
         return None
     if not isinstance(where, Mapping):
         raise TypeError('where takes a dict, such as {"organism": "human"}')
-    return {field: _texts(values) for field, values in where.items()}
+    return {field: _texts(field, values) for field, values in where.items()}
 
 
 def includes(wide: Mapping[str, list[str]], narrow: Mapping[str, list[str]]) -> bool:
@@ -35,9 +36,13 @@ def includes(wide: Mapping[str, list[str]], narrow: Mapping[str, list[str]]) -> 
     return all(field in narrow and set(narrow[field]) <= set(values) for field, values in wide.items())
 
 
-def _texts(values: object) -> list[str]:
-    """A year may be given as a number."""
-    return [str(values)] if isinstance(values, str) or not isinstance(values, Iterable) else list(map(str, values))
+def _texts(field: str, values: object) -> list[str]:
+    """A year may be given as a number. The mesh checks a date, but would search any other field for the text `None` or `nan`."""
+    listed = [values] if isinstance(values, (str, bytes)) or not isinstance(values, Iterable) else list(values)
+    for value in listed:
+        if field != "collected" and (isinstance(value, bool) or not isinstance(value, (str, Integral))):
+            raise TypeError(f"where takes texts, and has {value!r} for {field}; to search for any {field}, leave the field out")
+    return list(map(str, listed))
 
 
 def text_of(where: Where) -> str:

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use api::ContextFields;
 use client::printable;
 use context::{DepositContext, Field};
 use formats::{ListedContext, Sdrf};
@@ -70,7 +71,7 @@ impl ContextFlags {
     }
 
     /// The fields that are to be left out, as by `--disease ""`.
-    pub fn emptied(&self) -> impl Iterator<Item = Field> {
+    fn emptied(&self) -> impl Iterator<Item = Field> {
         self.values().filter(|(_, value)| value.trim().is_empty()).map(|(field, _)| field)
     }
 
@@ -103,8 +104,27 @@ impl ContextSource<'_> {
 
     /// What becomes of the `earlier` context of a file, whose folders are given if they are known.
     pub fn apply(&self, path: &str, earlier: &DepositContext) -> anyhow::Result<DepositContext> {
+        Ok(self.changes(path, earlier)?.0)
+    }
+
+    /// What an upload says. A replacement that is given no value inherits all but the empty fields.
+    pub fn of_upload(&self, path: &str) -> anyhow::Result<ContextFields> {
+        let (context, mut unset) = self.changes(path, &DepositContext::default())?;
+        unset.retain(|_| context.is_empty());
+        let emptied = self.flags.emptied().chain(unset);
+        let mut fields = context.to_map();
+        fields.extend(emptied.map(|field| (field.name().into(), String::new())));
+        Ok(fields)
+    }
+
+    /// The new context, and the fields for which the SDRF file has a column but no value.
+    fn changes(
+        &self,
+        path: &str,
+        earlier: &DepositContext,
+    ) -> anyhow::Result<(DepositContext, Vec<Field>)> {
         let name = path.rsplit(std::path::is_separator).next().unwrap_or(path);
-        let ListedContext { context: listed, mut unset } = match &self.sdrf {
+        let ListedContext { context: listed, mut unset, denies_synthetic } = match &self.sdrf {
             None => Default::default(),
             Some(sdrf) if self.flags.whole_sdrf => sdrf.context_of_all(),
             Some(sdrf) => sdrf.context_of(path).with_context(|| {
@@ -115,6 +135,11 @@ impl ContextSource<'_> {
                 )
             })?.map_err(|why| anyhow::anyhow!("{}", printable(&why)))?,
         };
+        // That column says nothing against any other origin.
+        let is_denied = |origin: &str| origin.to_ascii_lowercase().contains("synthetic");
+        if denies_synthetic && earlier.get(Field::Origin).is_none_or(is_denied) {
+            unset.push((Field::Origin, None));
+        }
         unset.retain(|(field, _)| self.flags.values().all(|(given, _)| given != *field));
         for (field, reason) in &unset {
             if let Some(reason) = reason {
@@ -131,6 +156,44 @@ impl ContextSource<'_> {
             }
         }
         let removals = unset.iter().map(|(field, _)| (*field, ""));
-        Ok(earlier.with(removals.chain(listed.iter()).chain(self.flags.values()))?)
+        let context = earlier.with(removals.chain(listed.iter()).chain(self.flags.values()))?;
+        Ok((context, unset.into_iter().map(|(field, _)| field).collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    /// With a sheet of one run, `a.raw`, whose two columns are named and filled so.
+    fn with_sheet<T>(columns: [(&str, &str); 2], act: impl Fn(&ContextSource<'_>) -> T) -> T {
+        let sheet = tempfile::NamedTempFile::new().unwrap();
+        let [(one, first), (other, second)] = columns;
+        let header =
+            format!("characteristics[{one}]\tcharacteristics[{other}]\tcomment[data file]");
+        std::fs::write(&sheet, format!("{header}\n{first}\t{second}\ta.raw\n")).unwrap();
+        let command = ContextFlags::augment_args(clap::Command::new("deposit"));
+        let given = command.get_matches_from(["", "--sdrf", sheet.path().to_str().unwrap()]);
+        act(&ContextFlags::from_arg_matches(&given).unwrap().read().unwrap())
+    }
+
+    #[test]
+    fn a_replacement_inherits_no_field_that_the_sheet_withholds() {
+        let columns = [("disease", "anonymized"), ("country", "not available")];
+        let fields = with_sheet(columns, |source| source.of_upload("a.mgf").unwrap());
+        assert_eq!(fields, ["country", "disease"].map(|it| (it.to_owned(), String::new())).into());
+    }
+
+    #[test]
+    fn a_run_that_is_not_synthetic_loses_that_origin_and_no_other() {
+        with_sheet([("disease", ""), ("synthetic peptide", "not synthetic")], |source| {
+            for (origin, is_kept) in [("Synthetic", false), ("clinical", true)] {
+                let earlier = DepositContext::default().with([(Field::Origin, origin)]).unwrap();
+                assert_eq!(source.apply("a.mgf", &earlier).unwrap() == earlier, is_kept);
+            }
+            assert_eq!(source.of_upload("a.mgf").unwrap()["origin"], "");
+        });
     }
 }

@@ -134,12 +134,7 @@ impl Selection {
             );
         }
         let whole_path = std::path::absolute(path)?;
-        let mut context = self
-            .context
-            .read()?
-            .apply(&whole_path.to_string_lossy(), &Default::default())?
-            .to_map();
-        context.extend(self.context.emptied().map(|field| (field.name().into(), String::new())));
+        let context = self.context.read()?.of_upload(&whole_path.to_string_lossy())?;
         let FixedModifications { fixed_modification, preset } = &self.fixed;
         ensure!(
             preset.is_none() || identifications.is_none(),

@@ -42,8 +42,12 @@ pub struct LeftOut {
 
 /// Less is better. The instrument's own precursor decides, then the q-value, the score and the mass.
 fn merit((row, checked): &(Match, Checked)) -> impl PartialOrd + use<> {
-    let q_value = row.q_value.unwrap_or(f64::INFINITY);
-    (checked.is_second_peptide, q_value, row.score.is_none(), row.score, checked.is_inexact)
+    (checked.is_second_peptide, standing(row), checked.is_inexact)
+}
+
+/// How the search ranks a match. Less is better.
+fn standing(row: &Match) -> impl PartialOrd + use<> {
+    (row.q_value.unwrap_or(f64::INFINITY), row.score.is_none(), row.score)
 }
 
 impl<'a> AnnotatedRun<'a> {
@@ -94,11 +98,17 @@ impl<'a> AnnotatedRun<'a> {
     fn identify(&mut self, record: &mut Record, rows: Vec<(Match, Checked)>) -> bool {
         let (mut best, mut charge) = (None, Charge::Unstated);
         (record.peptide, record.decoy) = (None, true);
+        // The best that is left out, for the instrument's precursor and for others. A match that
+        // it has beaten is a runner-up, also in a table without ranks.
+        let mut unsupported = [None, None];
         for pair in rows {
             let (own_merit, (row, checked)) = (merit(&pair), pair);
             let is_decoy = row.decoy && row.fault.is_none();
             let peptide = checked.outcome.clone().map(|(peptide, _)| peptide);
-            if best.as_ref().is_some_and(|best| *best != own_merit) {
+            let rival = &mut unsupported[usize::from(checked.is_second_peptide)];
+            if best.as_ref().is_some_and(|best| *best != own_merit)
+                || rival.as_ref().is_some_and(|rival| *rival < standing(&row))
+            {
                 if !is_decoy && record.peptide.as_ref() != Some(&peptide) {
                     self.left_out.further += 1;
                     if self.left_out.further <= MAX_LISTED_FURTHER_MATCHES {
@@ -106,6 +116,7 @@ impl<'a> AnnotatedRun<'a> {
                     }
                 }
             } else if let Some(reason) = self.doubt(&checked).filter(|_| !is_decoy) {
+                rival.get_or_insert(standing(&row));
                 self.left_out.unsupported += 1;
                 self.leave_out(&row, reason);
             } else {

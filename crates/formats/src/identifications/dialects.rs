@@ -63,6 +63,7 @@ const MAXQUANT: Dialect = Dialect {
         (Scan, "scannumber msmsscannumber"),
         (CalculatedMass, "mass"),
         (LabelState, "labelingstate"),
+        (Identified, "identified"),
     ],
     notation: Notation::MaxQuant,
 };

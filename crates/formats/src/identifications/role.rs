@@ -34,6 +34,8 @@ pub(super) enum Role {
     Verdict,
     /// That of `spectramesh identify`: `confident`, or another word.
     OurVerdict,
+    /// MaxQuant's: `+` if the scan's best sequence has passed its filter.
+    Identified,
     Decoy,
     /// Percolator's: 1 for a target, -1 for a decoy.
     Label,

@@ -266,7 +266,14 @@ fn fragpipe(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
         _ => leading_integer(position)
             .and_then(|position| counted_from_one(position as i64, residues)),
     };
-    shift_at(mass, site.ok_or_else(|| misfit(item))?, placing)
+    // A list that counts from 0 shows it only by its letters.
+    let has_letter = |site: &Site| match position.as_bytes() {
+        [.., b'0'..=b'9', letter] if is_residue(*letter) => {
+            matches!(*site, Site::Residue(index) if residues[index] == *letter)
+        }
+        _ => true,
+    };
+    shift_at(mass, site.filter(has_letter).ok_or_else(|| misfit(item))?, placing)
 }
 
 /// The protein's terminus has a remark before its modification: `N-Term(Prot)(Acetyl)`.

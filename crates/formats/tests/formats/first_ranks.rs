@@ -116,3 +116,27 @@ fn the_last_number_of_an_engines_id_is_a_rank_whatever_the_rows_around_it() {
         deposit(&table, &run).saves(&["DEFTYK"]);
     }
 }
+
+#[test]
+fn a_runner_up_does_not_take_the_place_of_a_match_that_is_left_out() {
+    let others = Vec::from_iter((0..4).map(peptide_number));
+    let rows = String::from_iter(
+        others.iter().zip(1..).map(|(it, scan)| format!("{scan}~{it}~0~1e-15\n")),
+    );
+    let run = run_of(&[&others[..], &["LVTDELGEFAK".to_owned()]].concat());
+    for q_value in [0.008, 0.0] {
+        let table = format!(
+            "scan~peptide~q~SpecEValue\n{rows}5~LVTNELGEFAK~0~1e-15\n5~LVTDLEGEFAK~{q_value}~1e-10\n"
+        );
+        let outcome = deposit(&table, &run);
+        assert_eq!(outcome.peptides, others);
+        assert!(outcome.left_out[1].contains("has a better match"), "{outcome:?}");
+    }
+}
+
+#[test]
+fn the_best_sequence_of_a_scan_that_maxquant_did_not_identify_is_left_out() {
+    let table = "Raw file~Scan number~Identified~Sequence~Modified sequence\n\
+                 run~1~+~DEFTYK~_DEFTYK_\nrun~2~-~LTEFVAK~_LTEFVAK_\n";
+    deposit(table, &run_of(&["DEFTYK", "LTEFVAK"])).saves(&["DEFTYK"]);
+}

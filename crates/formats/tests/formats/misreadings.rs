@@ -191,3 +191,16 @@ fn a_fault_that_two_rows_repeat_is_still_named() {
     let table = format!("scan~peptide~q-value~protein~protein name\n{row}{row}");
     deposit(&table, &run_of(&["DEFTYK"])).fails("line 2 of the table");
 }
+
+#[test]
+fn a_listed_site_must_have_the_residue_that_it_names() {
+    let peptide = "SVTS[Phospho]ELGEFAK";
+    let with = |site| {
+        let table = format!("scan~peptide~modifications\n1~SVTSELGEFAK~{site}(79.9663)\n");
+        deposit(&table, &run_of(&[peptide]))
+    };
+    with("4S").saves(&[peptide]);
+    for site in ["3S", "0S", "12K"] {
+        with(site).fails(site);
+    }
+}

@@ -90,6 +90,10 @@ impl Folder {
         Self { files: BTreeMap::new(), settle, rules }
     }
 
+    pub fn is_prefiltered(&self) -> bool {
+        self.rules.max_q.is_none()
+    }
+
     pub fn look(&mut self, folder: &Path, now: Instant) -> io::Result<()> {
         let mut stamps = BTreeMap::new();
         for entry in folder.read_dir()? {

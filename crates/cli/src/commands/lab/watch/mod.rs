@@ -183,7 +183,8 @@ impl Watcher {
     /// Returns whether to pause before the next look, which it need not if the plan has grown old.
     fn follow_plan(&mut self, folder: &Folder) -> bool {
         let planned_at = Instant::now();
-        for step in self.agenda.due(pairing::plan(&folder.files, &self.sources), planned_at) {
+        let plan = pairing::plan(&folder.files, &self.sources, folder.is_prefiltered());
+        for step in self.agenda.due(plan, planned_at) {
             match &step {
                 Step::Leave { file, reason, .. } => {
                     self.questions.held.remove(&name_of(file));

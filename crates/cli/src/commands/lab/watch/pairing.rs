@@ -49,10 +49,14 @@ pub enum Step {
 
 /// Every settled file is in a step, unless its run is deposited or waits for a growing file.
 /// `sources` has the files from which runs were deposited, which are preferred to any others.
-pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate>) -> Vec<Step> {
+pub fn plan(
+    files: &BTreeMap<PathBuf, File>,
+    sources: &HashMap<String, Candidate>,
+    is_prefiltered: bool,
+) -> Vec<Step> {
     let mut runs = runs_without_tables(files);
     let latin_1_names = latin_1_names(&runs);
-    let mut plan = Plan { files, steps: Vec::new() };
+    let mut plan = Plan { files, is_prefiltered, steps: Vec::new() };
     for (path, file) in files {
         match &file.content {
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
@@ -116,6 +120,32 @@ struct Run<'a> {
     unreadable: Option<&'a Path>,
 }
 
+impl Run<'_> {
+    /// Why none of its files can be chosen.
+    fn obstacle(&self, is_prefiltered: bool, used_table: Option<&Path>) -> Option<String> {
+        if let Some(other) = self.unreadable {
+            return Some(format!(
+                "its run waits until {} can be read, or is removed",
+                other.display()
+            ));
+        }
+        if !is_prefiltered || self.tables.iter().any(|&(path, _)| Some(path) == used_table) {
+            return None;
+        }
+        // Without a cut, the longer table may be the engine's raw output, or the shorter a summary.
+        let (&(one, first), others) = self.tables.split_first()?;
+        let (other, second) = others.iter().find(|(_, it)| it.passing != first.passing)?;
+        Some(format!(
+            "its run is held, since {} has {} matches and {} has {}, and --prefiltered does not say \
+             which are the accepted ones. Leave only that table in the folder",
+            one.display(),
+            first.passing,
+            other.display(),
+            second.passing
+        ))
+    }
+}
+
 /// From what a table calls a run whose file's name is not UTF-8, to its name in `runs`.
 fn latin_1_names(runs: &BTreeMap<String, Run<'_>>) -> HashMap<String, String> {
     let paths = runs.values().flat_map(|run| &run.spectra).map(|&(path, _)| path);
@@ -166,6 +196,7 @@ fn missing_runs(summary: &Summary) -> String {
 
 struct Plan<'a> {
     files: &'a BTreeMap<PathBuf, File>,
+    is_prefiltered: bool,
     steps: Vec<Step>,
 }
 
@@ -176,14 +207,12 @@ impl Plan<'_> {
         mut run: Run<'a>,
         source: Option<&Candidate>,
     ) -> Vec<(&'a Path, String)> {
-        if let Some(other) = run.unreadable {
-            let reason =
-                format!("its run waits until {} can be read, or is removed", other.display());
+        let used_spectra = source.map(|source| &*source.spectra);
+        let used_table = source.and_then(|source| source.identifications.as_deref());
+        if let Some(reason) = run.obstacle(self.is_prefiltered, used_table) {
             run.spectra.iter().for_each(|&(path, _)| self.leave(path, reason.clone()));
             return run.tables.iter().map(|&(path, _)| (path, reason.clone())).collect();
         }
-        let used_spectra = source.map(|source| &*source.spectra);
-        let used_table = source.and_then(|source| source.identifications.as_deref());
         run.spectra.sort_by_key(|&(path, format)| {
             (Some(path) != used_spectra, RUN_FORMATS.iter().position(|&it| it == format))
         });
@@ -243,11 +272,19 @@ mod tests {
         "filename\tscannr\tpeptide\tspectrum_q\nx.mzML\t7\tPEPK\t0\ny.mzML\t7\tPEPK\t0\n";
 
     fn plan_of(files: &[(&str, &str)], sources: &HashMap<String, Candidate>) -> Vec<String> {
+        plan_with(Some(0.01), files, sources)
+    }
+
+    fn plan_with(
+        max_q: Option<f64>,
+        files: &[(&str, &str)],
+        sources: &HashMap<String, Candidate>,
+    ) -> Vec<String> {
         let place = tempfile::tempdir().unwrap();
         files
             .iter()
             .for_each(|(name, text)| std::fs::write(place.path().join(name), text).unwrap());
-        let mut folder = Folder::new(Duration::ZERO, Some(0.01));
+        let mut folder = Folder::new(Duration::ZERO, max_q);
         folder.look(place.path(), Instant::now()).unwrap();
         let by_name =
             folder.files.into_iter().map(|(path, file)| (path.file_name().unwrap().into(), file));
@@ -257,7 +294,9 @@ mod tests {
             }
             Step::Leave { file, .. } => format!("leave {}", file.display()),
         };
-        let mut steps = Vec::from_iter(plan(&by_name.collect(), sources).into_iter().map(describe));
+        let mut steps = Vec::from_iter(
+            plan(&by_name.collect(), sources, max_q.is_none()).into_iter().map(describe),
+        );
         steps.sort();
         steps
     }
@@ -304,7 +343,7 @@ mod tests {
                 std::fs::write(place.path().join(name), text).unwrap();
             }
             folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
-            plan(&folder.files, &HashMap::new()).len()
+            plan(&folder.files, &HashMap::new(), false).len()
         };
         steps_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
         assert_eq!([steps_at(10, &[("x.mgf", "BEGIN IONS\n")]), steps_at(20, &[])], [0, 2]);
@@ -318,7 +357,7 @@ mod tests {
         std::os::unix::fs::symlink("on a share that is away", place.path().join("x.mgf")).unwrap();
         let mut folder = Folder::new(Duration::ZERO, Some(0.01));
         folder.look(place.path(), Instant::now()).unwrap();
-        let steps = plan(&folder.files, &HashMap::new());
+        let steps = plan(&folder.files, &HashMap::new(), false);
         assert!(matches!(steps[..], [Step::Leave { .. }, Step::Leave { .. }, Step::Leave { .. }]));
     }
 
@@ -353,7 +392,26 @@ mod tests {
         std::fs::write(place.path().join("all.tsv"), SAGE.replace("x.", "1µg.")).unwrap();
         let mut folder = Folder::new(Duration::ZERO, Some(0.01));
         folder.look(place.path(), Instant::now()).unwrap();
-        let steps = plan(&folder.files, &HashMap::new());
+        let steps = plan(&folder.files, &HashMap::new(), false);
         assert!(matches!(&steps[..], [Step::Deposit(it)] if it.spectra == run), "{steps:?}");
+    }
+
+    #[test]
+    fn without_a_cut_a_run_is_held_while_its_tables_disagree() {
+        let raw = format!("{PLAIN}8\tKPEP\t0.9\n");
+        let mut files = [("x.mzML", MZML), ("x.tsv", PLAIN), ("x.txt", &*raw)];
+        let none = HashMap::new();
+        assert_eq!(plan_with(None, &files, &none), ["leave x.mzML", "leave x.tsv", "leave x.txt"]);
+        assert_eq!(plan_with(None, &files[..2], &none), ["x.mzML + x.tsv"]);
+        let source = Candidate {
+            spectra: "x.mzML".into(),
+            identifications: Some("x.tsv".into()),
+            stamps: Vec::new(),
+            contents: Vec::new(),
+        };
+        let sources = HashMap::from([("x".to_owned(), source)]);
+        assert_eq!(plan_with(None, &files, &sources), ["leave x.txt", "x.mzML + x.tsv"]);
+        files[2].1 = PLAIN;
+        assert_eq!(plan_with(None, &files, &none), ["leave x.txt", "x.mzML + x.tsv"]);
     }
 }

@@ -211,7 +211,7 @@ mod tests {
         std::fs::write(&path, "BEGIN IONS\nEND IONS\n".repeat(2)).unwrap();
         let mut folder = Folder::new(Duration::ZERO, None);
         folder.look(place.path(), Instant::now()).unwrap();
-        let [Step::Deposit(candidate)] = &plan(&folder.files, &HashMap::new())[..] else {
+        let [Step::Deposit(candidate)] = &plan(&folder.files, &HashMap::new(), true)[..] else {
             panic!()
         };
         std::fs::write(&path, "BEGIN IONS\nEND IONS\n").unwrap();

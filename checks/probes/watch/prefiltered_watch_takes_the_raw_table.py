@@ -1,0 +1,32 @@
+"""WATCH-2, and formats.md: of several files of identifications, `lab watch` "takes the one whose q-values come first in the table above":
+probabilities before decoys. With --prefiltered it takes the longest instead, so the engine's raw output wins over the filtered table, uncut."""
+import sys
+
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import await_count, hits_of, listed, start_watch
+from checks.harness.verdict import need, until
+
+CONTROL = "control" in sys.argv
+PEPTIDES = [peptide_number(number) for number in range(3000, 3012)]
+ACCEPTED = 6
+# FragPipe leaves both in its folder: MSFragger's hits before any validation, and the matches that passed the filter.
+FILTERED = "Spectrum\tPeptide\tCharge\tProbability\tAssigned Modifications\tProtein\n" + "".join(
+    f"run.{scan:05}.{scan:05}.2\t{it}\t2\t0.9999\t\tsp|P1|A_HUMAN\n" for scan, it in enumerate(PEPTIDES[:ACCEPTED], 101))
+RAW = '<msms_pipeline_analysis><msms_run_summary base_name="run">\n' + "".join(
+    f'<spectrum_query spectrum="run.{scan}.{scan}.2" start_scan="{scan}" assumed_charge="2"><search_result>'
+    f'<search_hit hit_rank="1" peptide="{it}" protein="{"rev_" if scan > 110 else ""}sp|P1|A_HUMAN">'
+    f'<search_score name="expect" value="{1e-9 if it in PEPTIDES[:ACCEPTED] else 30}"/></search_hit></search_result></spectrum_query>\n'
+    for scan, it in enumerate(PEPTIDES, 101)) + "</msms_run_summary></msms_pipeline_analysis>\n"
+with staged("--labs", 1) as mesh:
+    (folder := mesh.folder / "watched").mkdir()
+    (folder / "run.mgf").write_text("".join(mgf(it, SCANS=scan) for scan, it in enumerate(PEPTIDES, 101)))
+    (folder / "psm.tsv").write_text(FILTERED)
+    (folder / "run.pepXML").write_text(RAW)
+    start_watch(mesh, folder, log := mesh.folder / "watch.log", "--settle", 1, *([] if CONTROL else ["--prefiltered"]))
+    until("the run is deposited or held", lambda: listed(mesh) or "is held" in log.read_text())
+    await_count(mesh, "lab-0000", len(listed(mesh)))
+    print(log.read_text().replace(f"{folder}/", ""))
+    need("the control's accepted matches are saved", not CONTROL or hits_of(mesh, PEPTIDES[0]))
+    print("saved, although the filter rejected them:", rejected := [it for it in PEPTIDES[ACCEPTED:] if hits_of(mesh, it)])
+sys.exit(bool(rejected))

@@ -1,0 +1,23 @@
+# X32: A run stayed synthetic after its SDRF file was corrected to `not synthetic`
+
+An independent tester of clients and files found it.
+
+## How it showed
+
+`lab context --sdrf` succeeded, and a patient's run stayed a synthetic standard (CTX-3, CTX-6).
+
+## Cause
+
+`not synthetic` was taken to say nothing of the origin, so that it would not remove `clinical`. It does say that the origin is not `synthetic`.
+
+## Fix
+
+If no row of that column says `synthetic`, an earlier origin `synthetic` is removed, with the usual warning. Any other stays. A replacement does not inherit an origin against such a sheet either.
+
+## Tests
+
+`a_run_that_is_not_synthetic_loses_that_origin_and_no_other`, and the probe `corrected_sheet_leaves_a_run_synthetic`.
+
+## Cost
+
+A replacement whose sheet gives no value at all loses any origin, as it does with a sheet that gives some.
