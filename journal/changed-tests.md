@@ -617,7 +617,7 @@ An independent tester of these fixes judged the tests that they changed. The pro
 | Test | Verdict |
 |---|---|
 | `answer_names_the_era_before_a_restore` | **Rejected.** It no longer saw Q2. The tester's own version has replaced it |
-| `superseding_drops_a_deposit_with_a_receipt` | **Rejected.** It accepted a refusal, so it never reached its trigger, and its control could not be staged. It now gives the number away again, and requires that. Nobody else has read the new scene, and it was not run on a build that has F446 |
+| `superseding_drops_a_deposit_with_a_receipt` | **Rejected.** It accepted a refusal, so it never reached its trigger, and its control could not be staged. It now gives the number away again, and requires that. The new scene is judged in the next table. It was not run on a build that has F446 |
 | The probes of K2, K3 and K16, `settling_wipes_the_names_of_a_volume`, and five probes of open bugs that now accept losses | Sound. Each still fails where its bug is |
 | `two_readings_share_a_number_after_a_restore` | Sound for N5. Restarted peers are no longer staged |
 | `two_histories_dispute_a_number`, `stale_hint_retires_new_deposit`, three tests of `custody`, and F783's expected failure | Sound by reading |
@@ -693,8 +693,8 @@ A tester who wrote none of a fix judged its changed tests, nearly all by reading
 | The simulation's checker | It no longer excuses doubles, but lets a replacement without a receipt be erased | Stricter on the first. **Too wide on the second** |
 | `unlisted_node.rs` | It no longer requires the node to catch up | It keeps its check of safety |
 | `cancel.rs`, `guessing.rs` | Smaller requests, and one researcher for three | Accepted. The second is K38's cost |
-| `long_texts.rs` | Five labs no longer share a ration | **The old one was right.** That was X21. They share one again, but may wait, which nobody else has read |
-| A test in `gateway/deadline.rs` | 2,000 hits for 4,000 | **The old one was right.** That was X20. It is restored, and its neighbour follows the new rate, which nobody else has read |
+| `long_texts.rs` | Five labs no longer share a ration | **The old one was right.** That was X21. They share one again, but may wait. [A second reader](#a-second-reading-before-040) found that a little weaker |
+| A test in `gateway/deadline.rs` | 2,000 hits for 4,000 | **The old one was right.** That was X20. It is restored, and its neighbour follows the new rate. [A second reader](#a-second-reading-before-040) found the first as strict, and the second weaker |
 | The odd file e9, and the readings of revision 4 | e9 had pinned R17 | Accepted |
 | `a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part` | Replaced, since it required G16 | Accepted. No test now reaches B4's private copy |
 | `old_mesh_is_upgraded` | It knows the added field `context_version` | Accepted |
@@ -703,4 +703,43 @@ A tester who wrote none of a fix judged its changed tests, nearly all by reading
 | The checker's excuse for a receipt that no disk has | Such a replacement may lose to its rival | Justified, but **not as strict**, since it needs no rival |
 | `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It knows that the bars follow the state. It had failed on a random case | Accepted. No test sends bars through a real snapshot |
 | `mztab_names_a_spectrum_as_the_format_of_its_run_does` | Its second spectrum is no copy (I13) | Accepted |
-| The last test in `checkpoint.rs` | Its earlier hit is only a rival | Nobody else has read it |
+| The last test in `checkpoint.rs` | Its earlier hit is only a rival | [A second reader](#a-second-reading-before-040) found it stricter |
+
+## A second reading before 0.4.0
+
+A second reader, who wrote none of these changes, compared 04ac3c06 with 0.3.0. Only the probes of deadlines were run, on 0.3.0 and cfd37781 as the rows say. All else was only read.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `directory_outgrows_any_machine` (E5) | Its figure for the snapshot was, since it took a bounded swing for growth. Its figure for the peak was not shown to be | As strict for growth. **Weaker for the peak,** which may rise once by 242 MB where it was 121, so the rise that provenance caused would probably pass. It should also keep the old limit between 0.5 and 1.5 million records. The emptied replica's limit is stricter, but its printed figure still divides by 1.5 million |
+| The doctor's test in `operating/watching.rs` | It was bound to a format with one note of the level (V21) | As strict |
+| `watch_never_brings_a_withdrawn_run_back` in `operating/files.rs` | Yes. It published a withdrawn run without a flag (U41) | Stricter. It requires the refusal, and then the revival by number |
+| `superseding_refuses_a_valid_deposit` | Yes. It published the very file that was withdrawn (U40) | Stricter. It checks the numbers and the refusal too. The reader had no build with F445 to see it fail on |
+| The test of a run in `test_commands.py` | Yes. It doubled a live run unasked | Stricter. The later assertions are the same |
+| `racing_copies.rs`, `failover.rs`, `verdict/tests.rs` | No. A structure has one more field | As strict |
+| `long_answer_is_cut_on_a_slow_link` | No. It moved to `kits/slow_reader.py` | As strict, with the same rates, deadlines and tries. It passes on cfd37781, by three refusals |
+| `frozen_gateway_answers_late` | In part. It left the boot clock running, which is a suspend | As strict. It fails on cfd37781, as expected. The old scene is `suspended_gateway_answers_late`, which fails on 0.3.0. Its one run on cfd37781 could not be staged |
+| `gateway_without_a_timer_answers_late` | Yes. It needed an answer without a timer, which the fix refuses | As strict. It fails on 0.3.0, with 200 after 1.52 s, and passes on cfd37781 |
+| `runner/catalogue.py` and `command.py` | No | As strict for the probes of 0.3.0: none has left CI. But `[slow]` keeps 114 newer probes that must pass out of CI, 18 bugs give a reason in place of a test, and `--controls` misses 22 probes whose control is the variable `CONTROL` |
+| `.ci/run` | No | **Weaker.** The upgrade with mishaps moved to `.ci/rest`. It should move back |
+| `promises/upgrade.py`, `__main__.py` | No | As strict with `--upgrade`. `--upgrade-from` is new, and tries no new command or option |
+| `promises/old_records.py` | It is new | Sound. It leaves out a replacement that has no context |
+| `promises/limits.py` | In part. A revocation may now exit with 3 | **Weaker.** It takes 3 from `add-researcher` too, and before its own fault has begun. It should take 3 only from the revocation, and only while a node is out |
+| `next_level/example.py` | No. It follows renamed code | As strict, but **by reading it cannot compile since e4f73c5e.** Its `decode` must now return `io::Result<Result<Applied, &[u8]>>` |
+| The audit's `curator.py`, and the case in `numbers.py` that renumbers | Yes. They expected a lab to go on unasked after a loss (K3) | As strict for removals. **Weaker otherwise:** every loss is accepted until the case ends, so a false one would not show. That should end once the staged loss is accepted |
+| `restore_amid_deposits` in `numbers.py` | Yes. It had two nodes that had just started give a number alone | As strict for the numbers. Any failure passes for the new refusal, even a 500 |
+| `harness/operated_mesh.py` | Its backup could meet a draft, which a replica deletes at its start | As strict. The new options are off by default |
+| The four tests of `overload/aim.rs` | No. They went with their rule | As strict in what researchers see: four expected failures now must pass, and five faults are tried at twelve loads. `an_aim_that_a_fault_has_lowered_begins_no_new_cut` no longer has a rule to switch off |
+| `gateway/deadline.rs` | No | The assertions of 0.3.0 are all back. **The newer test of a slow link is weaker than its first form:** it refuses 30 MB at 20 s, and no longer at 60. That is X20's cost. The case of 60 s should stay, as an expected failure of D5 |
+| `expect_dispute` in `two_histories.rs` | Not shown | Stricter in that both files must have a number. **Weaker in that it always claims a lost disk,** which excuses lost promises in two cases of the deposed leader's test that lose none. It should assert that the kept receipt is still there at the end |
+| The operator's test in `two_histories.rs` | Yes. Its operator knew more than a real one (K2) | **Weaker.** File 3 had a receipt for number 2 in both histories, and now gets 3. It can be as strict only if `lab settle` shows the later receipts |
+| F783's expected failure in `two_histories.rs` | Its scene is mended | As strict. The old scene must now pass, and a harder one fails |
+| `long_texts.rs` | No | The same assertion. **A little weaker,** since the replies may wait 1 s, in a loop of the test's own. A test of the leaf's `admit_later` would close that |
+| `storage/owner.rs` | No. A function takes the ledger | As strict, with two more tests |
+| The last test in `checkpoint.rs` | It was too narrow (U61) | Stricter. The lab must count although its hit is not kept. It has no line of 0.3.0, which lacks the list of labs |
+
+Three tests that were called weaker above still are:
+
+- **`replica/lag.rs`:** its successor should send many small entries faster than the thin link carries them, and assert that the follower's revision rises while it stays unwell.
+- **`old_lab.rs`:** a start can read no record again only if the running hash covers the readings, and until then the test should also bound the old scene, whose ledger has no `Agreed`.
+- **`simulation/checker.rs`:** a replacement should enter `contested` only once a rival was sent for the same deposit, or that deposit was asked to retire, also when its receipt is lost.
