@@ -149,14 +149,17 @@ FORMAT = [
             bytes
         }
 
-        fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-            let Some(mut applied) = decode_earlier_records(bytes)? else { return Ok(None) };
+        fn decode(bytes: &[u8]) -> io::Result<Result<Applied, &[u8]>> {
+            let mut applied = match decode_earlier_records(bytes)? {
+                Ok(applied) => applied,
+                unread => return Ok(unread),
+            };
             if let (NEXT_FORMAT.., mut records) = file::body(bytes)? {
                 (0..2).for_each(|_| _ = file::take_record::<()>(&mut records));
-                let Some(announcement) = file::take_record(&mut records) else { return Ok(None) };
+                let Some(announcement) = file::take_record(&mut records) else { return Ok(Err(records)) };
                 applied.state.announcement = announcement;
             }
-            Ok(Some(applied))
+            Ok(Ok(applied))
         }"""),
 ]
 

@@ -75,4 +75,4 @@ On a busy machine it once measured 12 bytes a record in the snapshot, where 8 ar
 so a slow disk adds a bounded amount, and the probe took that for growth. Three runs up to 3.5 million records showed none: the snapshot had 35 MB at half a million, up to 41 MB at one million, and 30 or 31 MB at the end.
 The peak was 373 to 393 MB at one million, and never rose again.
 
-The probe now measures from 0.5 to 2.5 million records, with the same limits for a record. The replica on an empty disk has the same memory as before, for more records.
+The probe now measures from 0.5 to 2.5 million records, and again over the last million of those, with the same limits for a record. So it no longer judges the rise between 0.5 and 1.5 million alone, while the buffers fill. That was 53 to 135 MB, against a limit of 121. The replica on an empty disk has the same memory as before, for more records.

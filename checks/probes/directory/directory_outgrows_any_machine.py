@@ -2,7 +2,7 @@
 memory, twice over during a snapshot, and in a snapshot that is rewritten whole. This measures the cost of a record, and asks that a year at the target's one deposit a
 minute fit in 128 GB, and in a snapshot that a replica will accept (8 GiB, `MAX_SNAPSHOT`: beyond that, none that has missed 75 s can ever come back).
 A replica on an empty disk must then be filled within the same memory, and have the oldest record. Mapped files are not counted, but a cache is, so keep it small.
-What a replica holds for a while varies by 12 MB in the snapshot with the pace of its disk, so the growth is measured over two million records."""
+What a replica holds for a while varies by 12 MB in the snapshot with the pace of its disk, so the growth is measured over two million records, and over the last million."""
 import shutil, sys, time
 from pathlib import Path
 
@@ -30,7 +30,8 @@ with staged("--labs", LABS + 1) as mesh:
         print(f"{(step + 1) * STEP:,} records: %.0f MB resident, %.0f MB at the peak, a snapshot of %.0f MB" % figures[-1], flush=True)
     if mesh.deposit(0, entry("PEPTIDEWWK")) != 201:
         unstaged("the directory has stopped working")
-    resident, peak, saved = (max(last - first, 1e-3) * 1e6 / ((STEPS - 1) * STEP) for first, last in zip(figures[0], figures[-1]))
+    resident, peak, saved = (max((last - first) / (STEPS - 1), (last - middle) / 2, 1e-3) * 1e6 / STEP
+                             for first, middle, last in zip(figures[0], figures[-3], figures[-1]))
     print(f"a record takes {resident:.0f} bytes, {peak:.0f} at the peak, and {saved:.0f} in the snapshot")
     days = [limit / (cost * PER_DAY) for limit, cost in ((16e9, peak), (128e9, peak), (8 << 30, saved))]
     print("at the target load, 16 GB are full on day %.0f and 128 GB on day %.0f; the snapshot passes 8 GiB on day %.0f" % tuple(days))
