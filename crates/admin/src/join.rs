@@ -62,6 +62,10 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
         return Ok(Joined { config, outcome });
     }
+    let files = NetConfig::in_dir(&dir);
+    if is_present(&files.certificate)? {
+        own_identity(&files, &invitation, &guest, &dir)?;
+    }
     check_new_folder(&invitation, &placement.lab)?;
     check_reachable(&invitation, &placement.lab.http_listen)?;
 
@@ -76,16 +80,63 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         data_dir: std::path::absolute(placement.data_dir.unwrap_or_else(|| dir.join("data")))?,
         directory: invitation.directory.clone(),
         registrar: Some(invitation.registrar.clone()),
-        net: NetConfig::in_dir(&dir),
+        net: files,
         role: RoleConfig::Lab(lab),
         tuning: Default::default(),
     };
     node.check().context("the node could not start, so nothing was sent to the registrar")?;
-    application.submit(&invitation, &guest, peers).await?.save(&dir)?;
+    let credentials = application.submit(&invitation, &guest, peers).await?;
+    keep_name_key(&node.net, &credentials)?;
+    credentials.save(&dir)?;
     net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     write_node_config(&config, &node)?;
     application.finish()?;
     Ok(Joined { config, outcome: JoinOutcome::New(token) })
+}
+
+/// Whose certificate lies at `place`. It must be the invited node's, since its key will be replaced.
+fn own_identity(
+    files: &NetConfig,
+    invitation: &Invitation,
+    guest: &Endpoint,
+    place: &Path,
+) -> anyhow::Result<Identity> {
+    // A try that was cut short may have left half a pair of files, so the key is not read.
+    let found = Identity::from_pem(&read_text(&files.certificate)?)
+        .with_context(|| format!("cannot read {}", files.certificate.display()))?;
+    let is_same_mesh = !is_present(&files.authority)?
+        || read_text(&files.authority)? == invitation.guest.authority;
+    let is_same_lab = found.lab.as_ref().is_some_and(|(_, name)| *name == invitation.lab);
+    let (place, node, invited) = (place.display(), &found.name, &guest.identity().name);
+    ensure!(is_same_mesh && is_same_lab, "{place} belongs to another node; choose a new --dir");
+    ensure!(
+        node == invited,
+        "{place} belongs to the node {node}, but this invitation is for {invited}; ask for one with \
+         `--node {node} --replace`. Nothing was sent to the registrar."
+    );
+    Ok(found)
+}
+
+/// The key that is about to be replaced may be all that opens the lab's contexts and file names.
+fn keep_name_key(files: &NetConfig, new: &Credentials) -> anyhow::Result<()> {
+    if !is_present(&files.key)? || fs::read(&files.key).is_ok_and(|key| key == new.key.as_bytes()) {
+        return Ok(());
+    }
+    let former = files.former_name_keys_path();
+    files.keep_name_key().with_context(|| format!("cannot write {}", former.display()))
+}
+
+/// The paths in a `node.toml` that was copied or restored elsewhere still lead to its old folder.
+fn check_not_moved(files: &NetConfig, config: &Path) -> anyhow::Result<()> {
+    let beside = NetConfig::in_dir(config.parent().expect("it is in a folder")).key;
+    ensure!(
+        !is_present(&beside)? || beside.canonicalize().ok() == files.key.canonicalize().ok(),
+        "{} names the key {}, and not the one beside it. If the folder has moved, correct `data_dir` \
+         and the other paths in that file. Nothing was sent to the registrar.",
+        config.display(),
+        files.key.display()
+    );
+    Ok(())
 }
 
 fn unshown_token(dir: &Path) -> anyhow::Result<Option<Token>> {
@@ -141,19 +192,13 @@ async fn join_again(
     let file = NodeConfig::load(config)?;
     let contradicted = placement.flags_against(&file);
     let NodeConfig { net: files, role, .. } = file;
-    // A try that was cut short may have left half a pair of files, so only the certificate is read.
-    let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
-    let Identity { lab, name: node, serial, .. } =
-        Identity::from_pem(&read_text(&files.certificate)?)?;
-    let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
-    ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
-    ensure!(
-        node == guest.identity().name,
-        "{} belongs to the node {node}, but this invitation is for {}; ask for one with \
-             `--node {node} --replace`. Nothing was sent to the registrar.",
-        config.display(),
-        guest.identity().name
-    );
+    // A service may repeat its first command at every start, wherever the key has been put since.
+    if !is_present(&application.request)? || !is_present(&files.certificate)? {
+        check_not_moved(&files, config)?;
+    }
+    // This path writes no authority, so the node could not start without its own.
+    read_text(&files.authority)?;
+    let Identity { name: node, serial, .. } = own_identity(&files, invitation, guest, config)?;
     if !is_present(&application.key)? {
         if is_present(&application.request)? {
             return Ok(JoinOutcome::Repeated(contradicted));
@@ -185,8 +230,7 @@ async fn join_again(
         }
         submitted => submitted?,
     };
-    let former = files.former_name_keys_path();
-    files.keep_name_key().with_context(|| format!("cannot write {}", former.display()))?;
+    keep_name_key(&files, &credentials)?;
     net::replace_file(&files.key, &credentials.key, 0o600)?;
     net::replace_file(&files.certificate, &credentials.certificate, 0o644)?;
     let names_a_place = !invitation.leaves.is_empty() || invitation.region.is_some();

@@ -59,3 +59,36 @@ async fn a_flag_that_the_old_file_contradicts_is_refused_and_costs_no_invitation
     assert!(refusal.contains("with --data-dir, --withhold-summary."), "{refusal}");
     assert!(operator.run(&format!("{JOIN} token --data-dir hill/data")).contains("a new key"));
 }
+
+#[tokio::test]
+async fn join_loses_no_key_that_it_finds() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    let read = |file| fs::read_to_string(operator.path(file)).unwrap();
+    let invite = format!("admin invite hill --registrar {address} --leaf leaf.invalid:1");
+    operator.run(&invite);
+    operator.run(&format!("{JOIN} token"));
+    let (key, files) = (read("hill/node.key"), net::NetConfig::in_dir(&operator.path("hill")));
+    assert!(!files.former_name_keys_path().exists());
+    operator.run(&format!("{invite} --replace"));
+
+    fs::create_dir(operator.path("copy")).unwrap();
+    for name in ["node.toml", "node.key", "node.pem", "authority.pem"] {
+        fs::copy(operator.path("hill").join(name), operator.path("copy").join(name)).unwrap();
+    }
+    let refusal = || operator.fail("join hill.invitation --no-start --dir copy");
+    assert!(refusal().contains("If the folder has moved"));
+    fs::rename(operator.path("hill"), operator.path("away")).unwrap();
+    assert!(refusal().contains("If the folder has moved"));
+    fs::rename(operator.path("away"), operator.path("hill")).unwrap();
+
+    operator.run("admin certify aggregator spare --out spare");
+    let other_key = read("spare/node.key");
+    assert!(operator.fail("join hill.invitation --no-start --dir spare").contains("another node"));
+    assert_eq!(read("spare/node.key"), other_key);
+    operator.run("admin revoke-certificate spare");
+
+    fs::remove_file(operator.path("hill/node.toml")).unwrap();
+    operator.run(&format!("{JOIN} new.token"));
+    assert_eq!(files.former_name_keys().unwrap(), [net::name_key_of(&key)]);
+}
