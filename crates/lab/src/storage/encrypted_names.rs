@@ -52,16 +52,19 @@ impl EncryptedNames {
         self.peers_keys.lock().unwrap().retain(|it| it != key);
     }
 
-    pub fn open_page(&self, page: DepositPage) -> NamesPage {
-        let with_key = |&own_key| EncryptedNames {
+    fn former_selves(&self) -> impl Iterator<Item = EncryptedNames> {
+        self.former_keys.iter().map(|&own_key| EncryptedNames {
             own_key,
             former_keys: Vec::new(),
             peers_keys: Mutex::default(),
-        };
+        })
+    }
+
+    pub fn open_page(&self, page: DepositPage) -> NamesPage {
         let (mut contexts, mut unnamed) = (Vec::new(), Vec::new());
         for record in &page.deposits {
             let present = self.open_context(record);
-            let mut former = self.former_keys.iter().filter(|_| present.is_none()).map(with_key);
+            let mut former = self.former_selves().filter(|_| present.is_none());
             let former = former.find_map(|names| names.open_context(record));
             let is_due = former.is_some() || self.decrypt(record).is_none();
             unnamed.extend(is_due.then_some(record.digest));
@@ -77,7 +80,8 @@ impl EncryptedNames {
         ToSeal { record, context, lost, is_due }: ToSeal,
         name_of: impl Fn(&Digest) -> Option<String>,
     ) -> Option<RecordedDeposit> {
-        let plain = self.decrypt(&record).is_none().then(|| name_of(&record.digest)).flatten();
+        let known = || self.decrypt_by_any_key(&record).or_else(|| name_of(&record.digest));
+        let plain = self.decrypt(&record).is_none().then(known).flatten();
         if !is_due && plain.is_none() && (context.is_none() || self.open_context(&record).is_some())
         {
             return None;
@@ -131,13 +135,18 @@ impl EncryptedNames {
     }
 
     pub fn open(&self, record: &RecordedDeposit) -> Option<String> {
-        Some(self.decrypt(record)?.split('\0').next()?.to_owned())
+        Some(self.decrypt_by_any_key(record)?.split('\0').next()?.to_owned())
     }
 
     pub fn noted_entries(&self, record: &RecordedDeposit) -> Option<ShortDigest> {
-        library::short_from_hex(self.decrypt(record)?.split_once('\0')?.1)
+        library::short_from_hex(self.decrypt_by_any_key(record)?.split_once('\0')?.1)
     }
 
+    fn decrypt_by_any_key(&self, record: &RecordedDeposit) -> Option<String> {
+        self.decrypt(record).or_else(|| self.former_selves().find_map(|it| it.decrypt(record)))
+    }
+
+    /// By the keys that the lab's nodes have now.
     fn decrypt(&self, record: &RecordedDeposit) -> Option<String> {
         self.decrypt_part(record.name.parts().0, &record.digest)
     }
@@ -187,6 +196,21 @@ mod tests {
         let third = EncryptedNames { former_keys, ..EncryptedNames::of_node("third") };
         let opened = third.open_page(DepositPage { deposits, ..DepositPage::default() });
         assert_eq!((opened.contexts, opened.unnamed), (vec![given], vec![digest]));
+    }
+
+    #[test]
+    fn a_former_key_names_a_lost_file_and_its_entries() {
+        let (digest, old) = ([1; 32], EncryptedNames::of_node("old"));
+        let name = old.seal_with_entries(&digest, "a.mgf", [3; 16]);
+        let record =
+            RecordedDeposit { number: 1, digest, name, reading: directory::Reading::of(1) };
+        let read = |names: &EncryptedNames, it| names.open(it).zip(names.noted_entries(it));
+        let new =
+            EncryptedNames { former_keys: vec![old.own_key], ..EncryptedNames::of_node("new") };
+        assert_eq!(read(&new, &record), Some(("a.mgf".into(), [3; 16])));
+        let due = ToSeal { record: record.clone(), context: None, lost: None, is_due: false };
+        let anew = new.reseal(due, |_| None).unwrap();
+        assert_eq!(read(&EncryptedNames::of_node("new"), &anew), read(&new, &record));
     }
 
     #[test]
