@@ -12,7 +12,7 @@ use node::enrolment;
 
 use crate::files::{is_present, parse_toml, read_text, write_node_config};
 use crate::registrar::ALREADY_USED;
-use crate::{Invitation, Placement, Token, peer_count};
+use crate::{Invitation, Placement, Token, Unconfirmed, peer_count, unconfirmed};
 
 /// The curators' token lies in this file from when it is made until it has been shown.
 const UNSHOWN_TOKEN: &str = "unshown.token";
@@ -20,6 +20,8 @@ const UNSHOWN_TOKEN: &str = "unshown.token";
 pub struct Joined {
     pub config: PathBuf,
     pub outcome: JoinOutcome,
+    /// Set if the node's earlier key was revoked, and that is not yet in force everywhere or safe.
+    pub unconfirmed: Option<Unconfirmed>,
 }
 
 impl Joined {
@@ -58,9 +60,10 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     let guest = Endpoint::new(&invitation.guest.save(guest_dir.path())?)?;
     let application = Application::in_dir(&dir, guest.identity().serial);
     if is_present(&config)? {
-        let outcome = join_again(&invitation, &guest, &application, &config, &placement).await?;
+        let (outcome, unconfirmed) =
+            join_again(&invitation, &guest, &application, &config, &placement).await?;
         let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
-        return Ok(Joined { config, outcome });
+        return Ok(Joined { config, outcome, unconfirmed });
     }
     let files = NetConfig::in_dir(&dir);
     if is_present(&files.certificate)? {
@@ -85,13 +88,13 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         tuning: Default::default(),
     };
     node.check().context("the node could not start, so nothing was sent to the registrar")?;
-    let credentials = application.submit(&invitation, &guest, peers).await?;
+    let (credentials, unconfirmed) = application.submit(&invitation, &guest, peers).await?;
     keep_name_key(&node.net, &credentials)?;
     credentials.save(&dir)?;
     net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     write_node_config(&config, &node)?;
     application.finish()?;
-    Ok(Joined { config, outcome: JoinOutcome::New(token) })
+    Ok(Joined { config, outcome: JoinOutcome::New(token), unconfirmed })
 }
 
 /// Whose certificate lies at `place`. It must be the invited node's, since its key will be replaced.
@@ -188,7 +191,7 @@ async fn join_again(
     application: &Application,
     config: &Path,
     placement: &Placement,
-) -> anyhow::Result<JoinOutcome> {
+) -> anyhow::Result<(JoinOutcome, Option<Unconfirmed>)> {
     let file = NodeConfig::load(config)?;
     let contradicted = placement.flags_against(&file);
     let NodeConfig { net: files, role, .. } = file;
@@ -201,7 +204,7 @@ async fn join_again(
     let Identity { name: node, serial, .. } = own_identity(&files, invitation, guest, config)?;
     if !is_present(&application.key)? {
         if is_present(&application.request)? {
-            return Ok(JoinOutcome::Repeated(contradicted));
+            return Ok((JoinOutcome::Repeated(contradicted), None));
         }
         ensure!(
             invitation.old_key.is_none_or(|key| key == serial),
@@ -220,13 +223,13 @@ async fn join_again(
         }
     }
     let peers = if let RoleConfig::Lab(lab) = &role { lab.peers.len() } else { 0 };
-    let credentials = match application.submit(invitation, guest, peers).await {
+    let (credentials, unconfirmed) = match application.submit(invitation, guest, peers).await {
         Err(error) if error.to_string().ends_with(ALREADY_USED) => {
             application.abandon()?;
             // Version 0.1 did not note which invitation its request was for.
             let old_request = fs::read_to_string(config.with_file_name("node.csr"));
             enrolment::apply(guest, &invitation.registrar, old_request.map_err(|_| error)?).await?;
-            return Ok(JoinOutcome::Repeated(contradicted));
+            return Ok((JoinOutcome::Repeated(contradicted), None));
         }
         submitted => submitted?,
     };
@@ -238,7 +241,7 @@ async fn join_again(
         && matches!(&role, RoleConfig::Lab(lab) if lab.leaves != invitation.leaves || lab.region != invitation.region);
     let moved = if is_other_place { move_lab(config, invitation)? } else { Move::NotAsked };
     application.finish()?;
-    Ok(JoinOutcome::NewKey(moved))
+    Ok((JoinOutcome::NewKey(moved), unconfirmed))
 }
 
 /// The rest of the file stays as its operator wrote it, comments too.
@@ -274,7 +277,7 @@ impl Application {
         invitation: &Invitation,
         guest: &Endpoint,
         peers: usize,
-    ) -> anyhow::Result<Credentials> {
+    ) -> anyhow::Result<(Credentials, Option<Unconfirmed>)> {
         let key_in_place = NetConfig::in_dir(self.key.parent().expect("it is in a folder")).key;
         if !is_present(&self.request)? {
             let CertificateRequest { request, key } = CertificateRequest::generate()?;
@@ -284,8 +287,10 @@ impl Application {
         let key =
             fs::read_to_string(if is_present(&self.key)? { &self.key } else { &key_in_place })?;
         let request = peer_count::attach(peers, &fs::read_to_string(&self.request)?);
-        let certificate = enrolment::apply(guest, &invitation.registrar, request).await?;
-        Ok(Credentials { authority: invitation.guest.authority.clone(), certificate, key })
+        let reply = enrolment::apply(guest, &invitation.registrar, request).await?;
+        let (unconfirmed, certificate) = unconfirmed::detach(&reply);
+        let authority = invitation.guest.authority.clone();
+        Ok((Credentials { authority, certificate: certificate.to_owned(), key }, unconfirmed))
     }
 
     fn finish(&self) -> anyhow::Result<()> {

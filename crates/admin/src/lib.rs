@@ -28,6 +28,7 @@ mod researchers;
 mod revoking;
 mod spreading;
 mod tree;
+mod unconfirmed;
 
 pub use acts::{Act, ActLog};
 pub use diagnosis::{Diagnosis, Finding, LabNode, span};
@@ -44,6 +45,7 @@ pub use purpose::{InvitationTerms, Purpose};
 pub use registrar::serve;
 pub use releases::{NodeRelease, Releases};
 pub use tree::Draining;
+pub use unconfirmed::Unconfirmed;
 
 /// A bearer token, of which only the hash is ever stored.
 pub struct Token {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use directory::{DirectoryClient, Hearing, NewLab, Roster};
+use directory::{DirectoryClient, Era, Hearing, NewLab, Roster};
 use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest, WHERE_ARE_THE_REPLICAS};
 use net::{Authority, Endpoint, Identity, Role, Service, rpc};
 use spectra::LabId;
@@ -15,11 +15,13 @@ use crate::calls_under_way::CallsUnderWay;
 use crate::invitation::{InvitationRecord, Redemption};
 use crate::lab_ids::id_for;
 use crate::purpose::{InvitationTerms, Purpose, Standing};
-use crate::{Act, ActLog, AdminFolder, peer_count};
+use crate::{Act, ActLog, AdminFolder, Unconfirmed, peer_count, unconfirmed};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const HEAR_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_VISIT: Duration = Duration::from_secs(60);
+/// Half of the time for which `join` waits for its answer.
+const LONGEST_WAIT_FOR_REVOCATION: Duration = Duration::from_secs(15);
 
 pub(crate) const ALREADY_USED: &str = "the invitation has been used; ask for another";
 
@@ -111,6 +113,38 @@ impl Registrar {
 
     async fn admit(&self, guest: &Identity, request: &str) -> anyhow::Result<String> {
         let (peers, request) = peer_count::detach(request);
+        let (certificate, revoked_in) = self.redeem(guest, peers, request).await?;
+        let Some(era) = revoked_in else { return Ok(certificate) };
+        Ok(match self.await_revocation(guest, era).await {
+            // `join` of 0.3.0, which sends no count, would save the line with its certificate.
+            Some(nodes) if peers.is_some() => unconfirmed::attach(&nodes, &certificate),
+            _ => certificate,
+        })
+    }
+
+    /// Until a gateway has heard, the replaced machine can speak for the lab there. Nothing if it is settled.
+    async fn await_revocation(&self, guest: &Identity, era: Era) -> Option<Unconfirmed> {
+        let waiting = self.folder.await_removals(era, None);
+        let nodes = match tokio::time::timeout(LONGEST_WAIT_FOR_REVOCATION, waiting).await {
+            Ok(Ok(unheard)) if unheard.is_settled() => return None,
+            Ok(Ok(unheard)) => &unheard.gateways | &unheard.keepers,
+            Ok(Err(_)) | Err(_) => Unconfirmed::new(),
+        };
+        tracing::warn!(
+            node = guest.name,
+            ?nodes,
+            "not all have confirmed that its earlier key is revoked; see `admin check-removals`"
+        );
+        Some(nodes)
+    }
+
+    /// The certificate, and if the invitation revokes a key, the directory's era before it did.
+    async fn redeem(
+        &self,
+        guest: &Identity,
+        peers: Option<usize>,
+        request: &str,
+    ) -> anyhow::Result<(String, Option<Era>)> {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         // The guest is sent the error, and the parser's would quote the file.
@@ -121,9 +155,11 @@ impl Registrar {
         let mut stub = stub.context(
             "the invitation is unknown to this registrar; ask the mesh's administrator for another",
         )?;
+        // Also for a repeated request, since the first may have been cut short after it had revoked.
+        let era = if stub.replaces.is_empty() { None } else { Some(self.directory.era().await?) };
         if let Some(earlier) = stub.redeemed {
             ensure!(peer_count::detach(&earlier.request).1 == request, ALREADY_USED);
-            return Ok(earlier.certificate);
+            return Ok((earlier.certificate, era));
         }
         // A restored folder may have forgotten that.
         let hash: [u8; 32] = blake3::hash(request.as_bytes()).into();
@@ -173,7 +209,7 @@ impl Registrar {
             self.note(["revoke-certificate", &serial.to_string()], vec![identity.name.clone()]);
         }
         self.note(["admit", &identity.name], vec![stub.terms.lab, identity.serial.to_string()]);
-        Ok(certificate)
+        Ok((certificate, era))
     }
 
     fn note(&self, command: [&str; 2], subjects: Vec<String>) {

@@ -7,7 +7,7 @@ mod invite;
 mod log;
 mod metrics;
 mod raise_level;
-mod removal;
+pub(super) mod removal;
 mod researchers;
 mod retire;
 

@@ -7,6 +7,7 @@ use admin::{Invitation, JoinOutcome, Move, Placement};
 use anyhow::{Context, ensure};
 use node::config::{LabConfig, NodeConfig};
 
+use super::admin::removal::{NOT_EVERYWHERE, listed};
 use crate::logging::Logging;
 
 #[derive(clap::Args)]
@@ -109,9 +110,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
              is lost, `spectramesh token` makes another."
         ),
     }
+    if let Some(nodes) = &joined.unconfirmed {
+        let who = match nodes.is_empty() {
+            true => "the registrar could not learn who has heard of that".to_owned(),
+            false => format!("these nodes have not confirmed that: {}", listed(nodes)),
+        };
+        eprintln!(
+            "warning: this node has joined, and its earlier key is revoked, but {who}. A machine that \
+             still runs with that key may go on answering for {name}, with its old deposits and \
+             policy. Stop it, or have the administrator run `spectramesh admin check-removals` until \
+             that succeeds."
+        );
+    }
     if !arguments.no_start {
         arguments.logging.start();
         node::run(&NodeConfig::load(&joined.config)?, None, || mimalloc::collect(true))?;
+    } else if joined.unconfirmed.is_some() {
+        return Ok(ExitCode::from(NOT_EVERYWHERE));
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -92,3 +92,19 @@ async fn join_loses_no_key_that_it_finds() {
     operator.run(&format!("{JOIN} new.token"));
     assert_eq!(files.former_name_keys().unwrap(), [net::name_key_of(&key)]);
 }
+
+#[tokio::test]
+async fn join_names_a_gateway_that_has_not_heard_of_the_replaced_key() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    let invite = format!("admin invite hill --registrar {address} --leaf leaf.invalid:1");
+    operator.run("admin certify gateway silent --out silent");
+    operator.run(&invite);
+    operator.run(&format!("{JOIN} token"));
+    operator.run(&format!("{invite} --replace"));
+    let ended = operator.command("join hill.invitation --no-start --dir new").output().unwrap();
+    let warning = String::from_utf8(ended.stderr).unwrap();
+    assert!(ended.status.code() == Some(3) && warning.contains("silent"), "{warning}");
+    assert!(fs::read_to_string(operator.path("new/node.pem")).unwrap().starts_with("-----BEGIN"));
+    assert!(operator.path("new/node.toml").exists());
+}

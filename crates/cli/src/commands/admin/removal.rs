@@ -8,7 +8,7 @@ use anyhow::Context;
 use directory::{Era, Unheard};
 
 /// The exit status when a removal is recorded, and is not yet in force everywhere or safe from a restore.
-const NOT_EVERYWHERE: u8 = 3;
+pub const NOT_EVERYWHERE: u8 = 3;
 
 /// `era` is the directory's before the removal was made.
 pub async fn await_it(
