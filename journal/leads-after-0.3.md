@@ -119,3 +119,9 @@ None of these has been tried.
 - A background peptide may span a `*`.
 - mzSpecLib's "possible charge state" may be taken for the charge.
 - `lab watch` may not pair `run_uncalibrated.mzML` with its table.
+
+## From the last tester of the operator's tools
+
+- Nobody has tried [P70](bugs/P70-replaced-machine-is-covered-across-a-cut.md) in a lab of two nodes, or after taking a cut-off node out of `peers`.
+- Seen once: a mesh that was founded by 0.4 but ran on 0.3.0 jumped to level 16 when its replicas were upgraded and emptied.
+- Seen once: with a directory on empty disks, `status` said `no_directory` for a well lab while its replaced machine ran.

@@ -742,6 +742,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S32 | [A later disk undoes a correction that was made after a loss was accepted](S32-accepted-loss-lets-a-later-disk-undo-a-correction.md) |
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
+| P70 | [A lab that moved during a cut was still covered through its old machine](P70-replaced-machine-is-covered-across-a-cut.md) |
+| P71 | [`join` wrote over a restored key if the folder had no `node.toml`](P71-join-overwrites-a-restored-key.md) |
+| P72 | [On a new machine, `lab deposits` could not name the lost files](P72-new-machine-cannot-name-lost-files.md) |
 | P50 | [A lab that moved to a new machine lost every context](P50-new-machine-loses-every-context.md) |
 | P51 | [A lab forgot that it lacked contexts](P51-lab-forgets-that-it-lacks-contexts.md) |
 | Z3 | [An abandoned `--replace` erased a later one that had a receipt](Z3-abandoned-replacement-erases-a-later-one.md) |

@@ -1,0 +1,30 @@
+# P70: A lab that moved during a cut was still covered through its old machine
+
+An independent tester of the operator's tools found it. 0.3.0 does not revoke the old key at all.
+
+## How it showed
+
+A site with a gateway, its aggregators and a lab's only machine was cut off. The lab moved with `admin invite --replace` and `join`, which both exited with 0.
+The site's gateway went on covering the lab through the old machine. It lacked a new deposit, and gave the hit of a withdrawn one, also to a blocked researcher.
+
+## Cause
+
+The registrar revoked the earlier key and answered at once. It was the one removal that nobody handed on or awaited.
+
+## Fix
+
+The registrar awaits the revocation as the administrator's commands do, and so hands it to the aggregators that it can reach. It holds up no other lab's `join` meanwhile.
+If the revocation is not settled, it logs that, and names the nodes in a line before the certificate. `join` sets the node up, warns, and exits with 3, or starts the node if it was to.
+
+`join` of 0.3.0 is sent the certificate alone, so only the registrar's log warns then. A registrar of 0.3.0 sends no such line.
+A `join` that is repeated after it has finished asks nobody and exits with 0, so the warning points to `admin check-removals`.
+If no path leads to the site, the old machine answers there until it is stopped or the cut ends, as the known issue about removals says.
+
+## Tests
+
+The quick test is `join_names_a_gateway_that_has_not_heard_of_the_replaced_key`, and the probe is `replaced_machine_is_covered_across_a_cut`.
+The tester's probe was staged only if `join` exited with 0. It now also takes 3 if the gateway is named, and with `total` it demands that.
+
+## Cost
+
+A `join` that replaces a key waits until the gateways have confirmed. If one is down, that takes 5 s, and at most 15 s, and `join --no-start` exits with 3.
