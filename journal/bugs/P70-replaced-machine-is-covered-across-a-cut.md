@@ -18,12 +18,13 @@ If the revocation is not settled, it logs that, and names the nodes in a line be
 
 `join` of 0.3.0 is sent the certificate alone, so only the registrar's log warns then. A registrar of 0.3.0 sends no such line.
 A `join` that is repeated after it has finished asks nobody and exits with 0, so the warning points to `admin check-removals`.
-If no path leads to the site, the old machine answers there until it is stopped or the cut ends, as the known issue about removals says.
+If the registrar has no path to the site, the old machine answers there until it is stopped, the cut ends, or `check-removals` is run from a machine that has one.
 
 ## Tests
 
-The quick test is `join_names_a_gateway_that_has_not_heard_of_the_replaced_key`, and the probe is `replaced_machine_is_covered_across_a_cut`.
-The tester's probe was staged only if `join` exited with 0. It now also takes 3 if the gateway is named, and with `total` it demands that.
+The quick test is `join_names_a_gateway_that_has_not_heard_of_the_replaced_key`.
+The tester's probe cut the registrar off from the site too, and was staged only if `join` exited with 0. `join_is_silent_about_a_cut_off_gateway` has that cut, and demands the warning and 3.
+In `replaced_machine_is_covered_across_a_cut` the registrar reaches the site, and the old machine must no longer be covered.
 
 ## Cost
 

@@ -1,66 +1,8 @@
-"""BRIEF-2, FRESH-1, BRIEF-3. A site with a gateway, its aggregators and a lab's only machine is cut off from the directory and the other site.
-The lab moves to a new machine as operating.md says, with `invite --replace`. `join` may exit with 3 only if it names that gateway. There it gets a receipt, withdraws
-a deposit and blocks bo. Over 10 s later, the cut-off gateway must not cover the lab as it was.
-With `control`, the administrator also runs `check-removals`, which hands the revocation over the cut. With `total`, she cannot reach the site either, so `join` must name the gateway."""
-import os
-import shutil
+"""BRIEF-2, FRESH-1, BRIEF-3. A lab moves while its old machine and a gateway are cut off. The registrar runs on the administrator's machine, which reaches
+both sides. Over 10 s later, that gateway must not cover the lab as it was. With `control`, the administrator also runs `check-removals`."""
 import sys
-import time
 
-from checks.harness.manual_mesh import founded
-from checks.harness.operated_mesh import OperatedMesh
-from checks.harness.silent_cuts import isolate, nft
-from checks.harness.verdict import need, until
+from checks.harness.move_across_a_cut import move
 
-SITE, OTHERS = 5000, 5001
-
-
-class TwoSites(OperatedMesh):
-    def start(self, *names):
-        """The firewall knows a node's site by its group."""
-        own = os.getegid()
-        for name in names:
-            os.setegid(SITE if name in ("gateway-1", "regional-1", "leaf-1", "hill") else OTHERS)
-            super().start(name)
-        os.setegid(own)
-
-
-isolate()
-with founded(TwoSites) as mesh:
-    def curate(*words):
-        done = mesh.run(*words, "--url", f"http://{mesh.http['new']}", "--token", mesh.curators["hill"])
-        print(words[0], "exits with", done.returncode, done.stderr.strip())
-        return done.returncode
-
-    bo = mesh.admin("add-researcher", "bo")
-    mesh.join("hill")
-    first = mesh.deposit("hill", 1)
-    until("the lab is searched", lambda: mesh.search([1], 1, bo)[2] == {1: [("hill", 1)]} and mesh.run("status").returncode == 0)
-    shutil.copytree(mesh.folder / "hill", mesh.folder / "new")
-
-    cut_off = f"{{ {OTHERS}, {os.getegid()} }}" if "total" in sys.argv else OTHERS
-    nft("add table ip cuts\nadd chain ip cuts out { type filter hook output priority 0; }\n"
-        f"add rule ip cuts out meta skgid {SITE} tcp dport {{ 7000, 7100-7102, 7200, 7300 }} drop\n"
-        f"add rule ip cuts out meta skgid {cut_off} tcp dport {{ 7201, 7301 }} drop\n")
-    time.sleep(12)
-    print(mesh.run("status", "--lab", "hill").stdout)
-
-    config, mesh.http["new"], mesh.curators["new"] = mesh.folder / "new/node.toml", mesh.new_address(), mesh.curators["hill"]
-    config.write_text(config.read_text().replace(f"{mesh.folder}/hill", f"{mesh.folder}/new").replace(mesh.http["hill"], mesh.http["new"]))
-    invited = mesh.run("admin", "invite", "hill", "--replace")
-    joined = mesh.try_to_join("hill", folder="new")
-    print(invited.stderr, joined.stdout, joined.stderr)
-    need("the new machine joins", invited.returncode == 0 and joined.returncode in (0, 3))
-    has_warned = joined.returncode == 3 and "gateway-1" in joined.stderr
-    if "total" in sys.argv or joined.returncode and not has_warned:
-        sys.exit(not has_warned)
-    if "control" in sys.argv:
-        print(mesh.run("admin", "check-removals"))
-    mesh.start("new")
-    need("a receipt", mesh.deposit("new", 2)["deposit"] == 2)
-    need("the withdrawal", curate("withdraw", first["digest"], "--yes") == 0)
-    curate("policy", "block", "bo")
-    time.sleep(12)
-    print("gateway-0:", mesh.search([1, 2], 0))
-    print("gateway-1:", answer := mesh.search([1, 2], 1), "\nfor bo:", mesh.search([1, 2], 1, bo))
-    sys.exit(answer[1].get("covered") == {"hill": 1})
+is_covered, _ = move(registrar_reaches_site=True, checks_removals="control" in sys.argv)
+sys.exit(is_covered)

@@ -1,0 +1,67 @@
+"""A site with a gateway, its aggregators and a lab's only machine is cut off from the directory and the other site. The lab moves to a new machine
+as operating.md says, with `invite --replace`. There it gets a receipt, withdraws a deposit and blocks bo."""
+
+import os
+import shutil
+import time
+
+from .manual_mesh import founded
+from .operated_mesh import OperatedMesh
+from .silent_cuts import isolate, nft
+from .verdict import need, until
+
+SITE, OTHERS = 5000, 5001
+
+
+class TwoSites(OperatedMesh):
+    def start(self, *names: str) -> None:
+        """The firewall knows a node's site by its group."""
+        own = os.getegid()
+        for name in names:
+            os.setegid(SITE if name in ("gateway-1", "regional-1", "leaf-1", "hill") else OTHERS)
+            super().start(name)
+        os.setegid(own)
+
+
+def move(registrar_reaches_site: bool = False, checks_removals: bool = False, is_total: bool = False) -> tuple[bool, bool]:
+    """Whether the cut-off gateway covers the lab as it was over 10 s later, and whether `join` named that gateway and exited with 3.
+    The administrator's commands reach the site unless the cut `is_total`."""
+    isolate()
+    with founded(TwoSites) as mesh:
+        def curate(*words: object) -> int:
+            done = mesh.run(*words, "--url", f"http://{mesh.http['new']}", "--token", mesh.curators["hill"])
+            print(words[0], "exits with", done.returncode, done.stderr.strip())
+            return done.returncode
+
+        if registrar_reaches_site:
+            mesh.stop("registrar")
+            OperatedMesh.start(mesh, "registrar")
+        bo = mesh.admin("add-researcher", "bo")
+        mesh.join("hill")
+        first = mesh.deposit("hill", 1)
+        until("the lab is searched", lambda: mesh.search([1], 1, bo)[2] == {1: [("hill", 1)]} and mesh.run("status").returncode == 0)
+        shutil.copytree(mesh.folder / "hill", mesh.folder / "new")
+
+        cut_off = f"{{ {OTHERS}, {os.getegid()} }}" if is_total else OTHERS
+        nft("add table ip cuts\nadd chain ip cuts out { type filter hook output priority 0; }\n"
+            f"add rule ip cuts out meta skgid {SITE} tcp dport {{ 7000, 7100-7102, 7200, 7300 }} drop\n"
+            f"add rule ip cuts out meta skgid {cut_off} tcp dport {{ 7201, 7301 }} drop\n")
+        time.sleep(12)
+        print(mesh.run("status", "--lab", "hill").stdout)
+
+        config, mesh.http["new"], mesh.curators["new"] = mesh.folder / "new/node.toml", mesh.new_address(), mesh.curators["hill"]
+        config.write_text(config.read_text().replace(f"{mesh.folder}/hill", f"{mesh.folder}/new").replace(mesh.http["hill"], mesh.http["new"]))
+        invited = mesh.run("admin", "invite", "hill", "--replace")
+        joined = mesh.try_to_join("hill", folder="new")
+        print(invited.stderr, joined.stdout, joined.stderr)
+        need("the new machine joins", invited.returncode == 0 and joined.returncode in (0, 3))
+        if checks_removals:
+            print(mesh.run("admin", "check-removals"))
+        mesh.start("new")
+        need("a receipt", mesh.deposit("new", 2)["deposit"] == 2)
+        need("the withdrawal", curate("withdraw", first["digest"], "--yes") == 0)
+        curate("policy", "block", "bo")
+        time.sleep(12)
+        print("gateway-0:", mesh.search([1, 2], 0))
+        print("gateway-1:", answer := mesh.search([1, 2], 1), "\nfor bo:", mesh.search([1, 2], 1, bo))
+        return answer[1].get("covered") == {"hill": 1}, joined.returncode == 3 and "gateway-1" in joined.stderr
