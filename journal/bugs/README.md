@@ -717,6 +717,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G30 | [A refused replacement gives its context to the one that won](G30-refused-replacement-gives-its-context-away.md) |
 | G32 | [An answer covers a lab, and has neither reading of a run that is being replaced](G32-answer-has-neither-reading.md) |
 | G33 | [A `--replace` that waits for a node on an empty disk is refused](G33-replace-at-a-starting-node-is-refused.md) |
+| G40 | [A correction that is refused with 409 still takes effect](G40-refused-correction-is-inherited.md) |
+| G41 | [Two replacements of one deposit both get receipts](G41-two-replacements-get-receipts.md) |
 | G36 | [The revival of a reading that never took over doubles its run](G36-revival-leaves-an-earlier-reading.md) |
 | G20 | [The loser of two racing `--replace` commands can never deposit its files](G20-outrun-replacement-is-barred.md) |
 | G21 | [A late `--replace` erased the deposit that its curator had since confirmed](G21-late-replace-erases-a-kept-deposit.md) |

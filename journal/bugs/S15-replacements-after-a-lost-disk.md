@@ -7,6 +7,7 @@ It was found by the lab's simulation and by reading, as what the fixes of [S1](S
 Two replacements of one deposit are both searched if a node of 0.3.0 publishes the second, or if their marks are lost. In the latter case, withdrawing one does not name the other.
 A later disk can bring back the replacement of a run that was removed at a `damaged` lab, in three scenes that [G9](G9-later-disk-revives-a-withdrawn-run.md)'s fix leaves: every disk is exchanged at level 15, the run was only retired, or the lost replacement was a revival.
 By reading, if an abandoned replacement was made of the same files with other flags, and is withdrawn, those files pass for withdrawn although their first deposit was kept. Reviving them would double the run.
+A replacement that fails because its deposit was kept is searched beside that deposit, and beside a later replacement of it ([G41](G41-two-replacements-get-receipts.md)).
 A replacement that 0.3.0 accepted is searched if it is recorded just after the withdrawal.
 In a lab of four or more nodes, two that have not heard of a withdrawal can publish a replacement. A node of 0.3.0 obeys no mark. [The design](../lines.md#what-stays-open) lists every case.
 

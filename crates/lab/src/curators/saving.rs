@@ -94,6 +94,9 @@ pub async fn save(
         Some((old, false)) if may_replace => return Err(DepositError::OldOneKept(old)),
         other => other.and_then(|(number, is_withdrawn)| is_withdrawn.then_some(number)),
     };
+    if may_replace {
+        driver.query(|machine| machine.refuse_passed_over(digest))?;
+    }
     tracing::info!(deposit, spectra, is_new, "saved a deposit");
     let ParseReport { decoys, skipped, problems, mut warnings } = report;
     let (context, doubts) = confirmed?;

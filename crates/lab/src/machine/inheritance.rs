@@ -3,9 +3,9 @@
 //! Versions count along the line, and a replacement takes the highest **unchanged**. So it does not
 //! matter who copies it, or when, or how often: a stale copy never wins. It is a standing rule.
 //!
-//! A correction is refused if its last read of the directory shows a replacement. Any other was on
-//! two nodes before the replacement had its record. The publisher compares with one of those two, and
-//! publishes only when the directory has what the replacement has inherited.
+//! A correction is not confirmed if its last read of the directory shows a replacement. Any other was
+//! on two nodes before the replacement had its record. The publisher compares with one of those two,
+//! and publishes only when the directory has what the replacement has inherited.
 
 use directory::RecordedDeposit;
 use library::Digest;

@@ -13,6 +13,7 @@ use spectra::{ShortDigest, shorten};
 
 use super::ledger::Ledger;
 use super::line_marks::{LineMark, Note, Topic};
+use super::refusal::Refusal;
 
 /// The bytes of a digest that a revival leaves as they are.
 type Stem = [u8; 14];
@@ -207,9 +208,31 @@ impl<'a> LinesOf<'a> {
 
     /// Whether a curator has chosen to keep `old` since the file `new` was last sent.
     fn was_kept_after(self, old: &RecordedDeposit, new: Digest) -> bool {
+        is_live(old, self.ledger) && !self.overrules(new, old)
+    }
+
+    fn overrules(self, new: Digest, old: &RecordedDeposit) -> bool {
         let is_overruled = |time| self.ledger.has_note(Topic::Overrules(new), time);
-        is_live(old, self.ledger)
-            && !self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled)
+        self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled)
+    }
+
+    /// A replacement that is searched beside a kept deposit [outruns](Self::is_outrun) no later one.
+    /// If such a one has withdrawn that deposit, the first has replaced nothing, and gets no receipt
+    /// while both are live.
+    pub fn refuse_passed_over(self, new: Digest) -> Result<(), Refusal> {
+        let ledger = self.ledger;
+        let Some(own) = ledger.number_of(&new).and_then(|it| ledger.record(it)) else {
+            return Ok(());
+        };
+        let is_passed = |old| !is_live(old, ledger) && !self.overrules(new, old);
+        if !is_live(own, ledger) || !self.predecessor(own).is_some_and(is_passed) {
+            return Ok(());
+        }
+        let is_searched = |it: &&RecordedDeposit| {
+            (own.number..=ledger.published()).contains(&it.number) && is_live(it, ledger)
+        };
+        let rival = self.rivals_of(own).into_iter().find(is_searched);
+        rival.map_or(Ok(()), |it| Err(Refusal::PassedOver { own: own.number, rival: it.number }))
     }
 
     /// See [`api::Removals::kept`].

@@ -368,6 +368,11 @@ impl LabMachine {
         self.services.inventory.lines().predecessor(self.record_of(digest)?)
     }
 
+    /// Fails if another replacement is searched beside this one, and has replaced its deposit.
+    pub fn refuse_passed_over(&self, digest: Digest) -> Result<(), Refusal> {
+        self.services.inventory.lines().refuse_passed_over(digest)
+    }
+
     /// The latest published deposit that names this one as replaced.
     pub fn replacement_of(&self, digest: Digest) -> Option<u32> {
         let inventory = &self.services.inventory;

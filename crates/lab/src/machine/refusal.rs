@@ -44,6 +44,12 @@ pub enum Refusal {
     )]
     KeptSince(u32),
     #[error(
+        "the deposit that these files were to replace was sent again meanwhile, and deposit {rival} \
+         has replaced it since. These files are deposit {own}, so both readings are searched. \
+         Withdraw the one that you do not want"
+    )]
+    PassedOver { own: u32, rival: u32 },
+    #[error(
         "another of the lab's nodes is taking a deposit, and this file may be a copy of it; try again"
     )]
     PeerIsSaving,
@@ -137,6 +143,11 @@ pub enum Refusal {
          safe to try again"
     )]
     ContextUnrecorded,
+    #[error(
+        "a replacement or another change of the deposit has met this correction, which is not \
+         confirmed; it may still take effect, and it is safe to try again"
+    )]
+    ContextOvertaken,
     #[error(
         "the deposit's context has changed since you read it, so it was left as it is; apply your \
          correction to the present one"

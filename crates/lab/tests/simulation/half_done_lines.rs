@@ -345,7 +345,7 @@ impl World {
     }
 
     /// File 2 is abandoned, and file 1 is then kept.
-    fn keep_first_deposit(&mut self) {
+    pub fn keep_first_deposit(&mut self) {
         self.mean_to_replace(digest(2));
         self.request(0, Request::Keep(digest(1)), |_, outcome| assert!(outcome.is_ok()));
         self.run_for(ms(5000));

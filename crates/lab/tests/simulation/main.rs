@@ -23,6 +23,7 @@ mod lost_numbers;
 mod lost_policy;
 mod node;
 mod operator;
+mod races;
 mod rare_faults;
 mod readings;
 mod recovery;

@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use context::DepositContext;
 use directory::Era;
+use library::Digest;
 use spectra::shorten;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
@@ -21,7 +22,8 @@ use super::context_choice::{Choice, choose, refuse_gone, to_outrank};
 use super::removal::digest_named;
 use crate::machine::contexts::VersionedContext;
 use crate::machine::contexts::versions::{Basis, copied};
-use crate::machine::inheritance::inherit;
+use crate::machine::inheritance::{inherit, line_from};
+use crate::machine::inventory::Inventory;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
 use crate::machine::line_marks::LineMark;
 use crate::machine::protocol::{ContextOf, Response};
@@ -61,6 +63,8 @@ pub struct ContextChange {
     secured: Basis,
     /// Nothing if there is no context to give.
     stage: Option<Stage>,
+    /// The deposit, once a correction of it is in the ledger.
+    corrected: Option<Digest>,
 }
 
 impl ContextChange {
@@ -78,7 +82,8 @@ impl ContextChange {
                 && matches!(choose(&subject, new, &context, &services.inventory), Ok(Choice::Nothing)));
         let stage =
             (!has_none).then(|| Stage::hearing(services.reconciler.ticket(), services, turn));
-        ContextChange { subject, context, secured: Basis { epoch, ..Basis::default() }, stage }
+        let secured = Basis { epoch, ..Basis::default() };
+        ContextChange { subject, context, secured, stage, corrected: None }
     }
 
     pub fn step(
@@ -91,8 +96,21 @@ impl ContextChange {
             Refusal::NoPeer => Refusal::ContextUncopied,
             Refusal::Unsaved => Refusal::ContextUnsaved,
             Refusal::Directory(error) => Refusal::NotRecorded(error),
+            other if self.may_last(&other, &services.inventory) => Refusal::ContextOvertaken,
             other => other,
         }))
+    }
+
+    /// Whether the refusal would say that nothing was changed, while the run may keep this correction.
+    /// What is in the ledger cannot be taken back, and a replacement inherits it like any other.
+    fn may_last(&self, refusal: &Refusal, inventory: &Inventory) -> bool {
+        self.corrected.is_some_and(|digest| match refusal {
+            Refusal::ContextMoved(..) | Refusal::Withdrawn | Refusal::Retired(_) => {
+                line_from(digest, inventory).len() > 1
+            }
+            Refusal::ContextChanged(present) => present.context.as_ref() == Some(&self.context),
+            _ => false,
+        })
     }
 
     fn try_step(
@@ -185,7 +203,7 @@ impl ContextChange {
     }
 
     fn enter(
-        &self,
+        &mut self,
         read: Ticket,
         services: &mut Services,
         turn: &Turn,
@@ -217,6 +235,7 @@ impl ContextChange {
                 if let ContextOf::Replacement { old, .. } = &self.subject {
                     ledger.mark(LineMark::Inherits(digest, shorten(old)));
                 }
+                self.corrected = matches!(self.subject, ContextOf::Deposit(..)).then_some(digest);
                 let version = ledger.contexts().next_version(basis);
                 (true, VersionedContext { digest, version, context })
             }

@@ -69,8 +69,11 @@ impl Requests {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::MeanToReplace(digest, replaces, seen) => {
-                match services.inventory.lines().kept_unseen(digest, replaces, seen) {
-                    Some(old) => Progress::Refused(Refusal::KeptSince(old.number)),
+                let lines = services.inventory.lines();
+                let kept = lines.kept_unseen(digest, replaces, seen);
+                let refusal = kept.map(|old| Refusal::KeptSince(old.number));
+                match refusal.or(lines.refuse_passed_over(digest).err()) {
+                    Some(refusal) => Progress::Refused(refusal),
                     None => {
                         mean_to_replace(digest, replaces, &mut services.inventory);
                         Progress::Marking(services.saver.ticket(services.inventory.ledger()))
