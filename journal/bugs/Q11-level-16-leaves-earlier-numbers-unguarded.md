@@ -23,6 +23,7 @@ A lab of 0.3.0 withdraws on its own disk, and asks for a digest only if the dire
 After a mere restart of a whole mesh, the lab would refuse its earlier numbers too, and `lab watch` would hold each file that states no later start, for good. Upgrade the lab, or withdraw by digest.
 
 A mesh at level 15 has no doubts, since a replica of 0.3.0 could not read them. That includes a restored one, for as long as no node gives it the level back.
+If its replicas restart in that time, the numbers that were given before stay unguarded ([U93](U93-second-restart-leaves-numbers-unguarded.md)).
 
 ## Tests
 

@@ -26,7 +26,7 @@ We worked through two plainer ways, and built neither. Each would stop ordinary 
 ## Limits
 
 The guard rests on the old command's timer, so one that is suspended during those 7 s may still read the list. A proxy must pass the `User-Agent` on.
-`lab context N` of 0.3.0 is not guarded. It prints the deposit's name, and can be undone.
+The bug is still open for a command that mixes numbers and digests, for the command of 0.2.0, and for `lab context N` of 0.3.0, which prints the deposit's name and can be undone. [U92](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) stands for those.
 
 ## Tests
 

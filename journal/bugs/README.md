@@ -46,6 +46,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
+| U90 | [A node of 0.3.0 that is set up later revives a run that was withdrawn at level 16](U90-late-old-node-revives-a-withdrawn-run.md) |
+| U92 | [After a restore, `withdraw DIGEST N --yes` of 0.3.0 still erases another deposit](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) |
+| U93 | [A second restart, before level 16 is given back, leaves numbers unguarded](U93-second-restart-leaves-numbers-unguarded.md) |
+| U94 | [The command of 0.3.0 revives a run that was recorded with its origin](U94-old-command-revives-a-run-with-an-origin.md) |
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
@@ -109,6 +113,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | U40 | [Another flag publishes the very file that was withdrawn](U40-flag-revives-a-withdrawn-file.md) |
+| U91 | [The runs of a merged MGF were taken for one run](U91-runs-of-a-merged-file-count-as-one.md) |
+| U95 | [A failed deposit was doubled if it was repeated with a grown table](U95-failed-deposit-is-doubled-by-a-grown-table.md) |
+| U96 | [A withdrawn wrong reading came back once it had been corrected](U96-corrected-reading-comes-back.md) |
+| U97 | [A much stricter table doubled a live run](U97-stricter-table-doubles-a-run.md) |
 | U75 | [After a step back to 0.3.0, the same command revived a withdrawn run](U75-step-back-revives-a-withdrawn-run.md) |
 | U42 | [A resumed `identify` is complete and even, though it lacks a deposit and a lab](U42-resumed-run-is-complete-without-a-deposit.md) |
 | U43 | [A repeated `identify --require-complete` throws away the matches that it had](U43-repeated-identify-swaps-a-labs-matches-away.md) |

@@ -13,7 +13,7 @@ A run was known by the digest of its file and the whole table, or by its exact e
 ## Fix
 
 The command sends the digest of the run's own file. From level 16, the record keeps eight bytes of it, in the second half of `converted`. That outlasts a withdrawal and a lost disk, and needs no further write.
-Another reading of a withdrawn or retired deposit's file is refused, unless it has `--replace=NUMBER`. For a live deposit of that file, the command is asked if the upload has half of its sampled peptides, or if the node lacks that deposit.
+Another reading of a withdrawn or retired deposit's file is refused, unless it has `--replace=NUMBER`. For a live deposit of that file, the command is asked if half of the smaller of the two is in the other, or if the node lacks that deposit.
 
 ## What failed
 
@@ -36,6 +36,7 @@ A record without the file's digest is still known only by its sources and its by
 - while a peer ran 0.3.0, or had not been heard since the node started.
 
 Such a record has no room that 0.3.0 ignores, and no record changes later. Likewise, nothing names the file of a conversion that was withdrawn by its digest after the lab had lost its record.
+A record with the digest does not stop the command of 0.3.0 ([U94](U94-old-command-revives-a-run-with-an-origin.md)), or a node of 0.3.0 that is set up later ([U90](U90-late-old-node-revives-a-withdrawn-run.md)).
 
 ## Tests
 

@@ -64,7 +64,7 @@ pub use formula_guard::guard_formulas;
 pub use identifications::{
     AnnotatedRun, CONFIDENT_MARGIN, ColumnChoice, Confidence, DECOY_MARGIN_FACTOR, Identifications,
     LeftOut, PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, least_confident_margin,
-    path_as_text, run_stem,
+    path_as_text, run_in, run_path, run_stem,
 };
 pub use inspection::{Inspection, inspect};
 pub use mzml::start::start_of_run;

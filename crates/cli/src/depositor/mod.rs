@@ -206,12 +206,18 @@ impl Selection {
         };
         let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
+        let origin = match &self.table.run {
+            Some(run) if table.is_some() => {
+                sources::origin_of_run(run, (spectra.rewound()?, inputs[0]), name)?
+            }
+            _ => inputs[0],
+        };
         Ok(Prepared {
             file,
             name: name.to_owned(),
             skip_invalid: false,
             sources: Some(sources.to_string()),
-            converted_from: Some(inputs[0].to_string()),
+            converted_from: Some(origin.to_string()),
             library,
             marks: sources::marks(spectra.rewound()?, name)?,
             only_new: false,

@@ -37,6 +37,28 @@ pub fn digest(files: &[blake3::Hash], choices: &[String]) -> blake3::Hash {
     sources.finalize()
 }
 
+/// What stands for one `run` of the file with this digest. That is the whole file, unless its titles
+/// name several runs. Labs keep this for good too.
+pub fn origin_of_run(
+    run: &str,
+    (file, digest): (impl io::Read + Send, blake3::Hash),
+    name: &str,
+) -> anyhow::Result<blake3::Hash> {
+    let mut first = None;
+    for entry in formats::read_queries(file, name)? {
+        let title = match entry {
+            Ok(entry) => entry.id,
+            Err(problem) if problem.of_disk => anyhow::bail!(problem),
+            Err(_) => continue,
+        };
+        let Some(own) = formats::run_in(&title) else { continue };
+        if first.get_or_insert_with(|| own.to_owned()) != own {
+            return Ok(self::digest(&[digest], &[format!("origin={}", formats::run_path(run))]));
+        }
+    }
+    Ok(digest)
+}
+
 /// Of every spectrum in the file, since another search or an earlier release may have deposited
 /// those that are left out now.
 pub fn marks(file: impl io::Read + Send, name: &str) -> anyhow::Result<Vec<u64>> {

@@ -518,3 +518,77 @@ async fn a_record_has_no_origin_while_an_unheard_peer_may_run_030() {
     lab.reboot(LAB, |_| ());
     assert!(is_recorded_as_by_030(&lab, 2).await);
 }
+
+#[tokio::test]
+async fn each_run_of_a_merged_file_is_known_by_itself() {
+    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[]));
+    let (curator, all, mut merged) = (lab.curator(LAB), entries(1), Vec::new());
+    let mut rows = vec!["run\tscan\tpeptide\n".to_owned()];
+    let replicates = [("x", 50), ("y", 51), ("z", 52)].into_iter();
+    let spectra = replicates.flat_map(|(run, count)| all[..count].iter().map(move |it| (run, it)));
+    for (scan, (run, entry)) in (101..).zip(spectra) {
+        let title = format!("{run}.{scan}.{scan}.2");
+        formats::mgf::write_query(&mut merged, &title, &entry.spectrum).unwrap();
+        rows.push(format!("{run}\t{scan}\t{}\n", entry.peptide));
+    }
+    fs::write(folder.path().join("1.mgf"), merged).unwrap();
+    fs::write(folder.path().join("1.tsv"), rows.concat()).unwrap();
+    says(&deposit(&curator, &folder, 1, "--run x").await, "as deposit 1,");
+    says(&deposit(&curator, &folder, 1, "--run y").await, "as deposit 2,");
+    curator.client().withdraw(1, None).await.unwrap();
+    says(&deposit(&curator, &folder, 1, "--run z").await, "as deposit 3,");
+    rows.remove(1);
+    fs::write(folder.path().join("1.tsv"), rows.concat()).unwrap();
+    for flags in ["--run x", "--run X.raw"] {
+        says(&deposit(&curator, &folder, 1, flags).await, "add --replace=1");
+    }
+    assert_eq!(live(&curator).await, [2, 3]);
+}
+
+/// Leaves these of the run's matches in `1.tsv`.
+fn keep_rows(folder: &TempDir, rows: std::ops::Range<usize>) {
+    let all = entries(1);
+    let rows = all[rows].iter().map(|it| format!("{}\t{}\n", it.index + 1, it.peptide));
+    let table = format!("scan\tpeptide\n{}", String::from_iter(rows));
+    fs::write(folder.path().join("1.tsv"), table).unwrap();
+}
+
+#[tokio::test]
+async fn a_much_stricter_table_does_not_double_a_run() {
+    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
+    let curator = lab.curator(LAB);
+    for (rows, words) in
+        [(0..40, "as deposit 1,"), (0..10, "add --beside 1"), (38..52, "as deposit 2,")]
+    {
+        keep_rows(&folder, rows);
+        says(&deposit(&curator, &folder, 1, "").await, words);
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawn_reading_does_not_come_back_unasked_beside_its_correction() {
+    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
+    let curator = lab.curator(LAB);
+    keep_rows(&folder, 0..20);
+    says(&deposit(&curator, &folder, 1, "").await, "as deposit 1,");
+    curator.client().withdraw(1, None).await.unwrap();
+    keep_rows(&folder, 30..50);
+    says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 2,");
+    keep_rows(&folder, 0..21);
+    says(&deposit(&curator, &folder, 1, "").await, "add --beside 2");
+    says(&deposit(&curator, &folder, 1, "--beside 2").await, "as deposit 3,");
+}
+
+#[tokio::test]
+async fn a_grown_table_does_not_double_an_upload_without_a_number() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, runs(&[1, 2]));
+    let curator = lab.curator(LAB);
+    says(&deposit(&curator, &folder, 2, "").await, "as deposit 1,");
+    DIRECTORY.iter().for_each(|node| lab.mesh.kill(node));
+    for rows in [50, 51] {
+        keep_rows(&folder, 0..rows);
+        deposit(&curator, &folder, 1, "--retry-for 0").await;
+    }
+    let files = fs::read_dir(lab.data(LAB).join("log")).unwrap().map(|it| it.unwrap().path());
+    assert_eq!(files.filter(|it| it.extension().is_some_and(|it| it == "deposit")).count(), 2);
+}

@@ -29,10 +29,11 @@ pub use self::confidence::{Confidence, DECOY_MARGIN_FACTOR, WRONG_TARGETS_PER_DE
 pub use self::least_margin::least_confident_margin;
 use self::locate::locate;
 pub use self::pin_id::PinId;
-pub use self::runs::{path_as_text, run_stem};
+pub use self::runs::{path_as_text, run_path, run_stem};
 pub use self::scores::CONFIDENT_MARGIN;
 pub use self::table::Summary;
 use self::table::Table;
+pub use self::titled_runs::run_in;
 use crate::advice;
 use crate::format::{Format, contains, first_text, recognise};
 use crate::lines::Lines;

@@ -31,7 +31,7 @@ pub fn run_stem(path: &str) -> String {
 }
 
 /// A run's identity, since two folders may hold runs of one name: `C:\data\Run7.raw` is `c:/data/run7`.
-pub(super) fn run_path(path: &str) -> String {
+pub fn run_path(path: &str) -> String {
     let parts = path.split(['/', '\\']).filter(|part| !["", "."].contains(part));
     let mut parts = Vec::from_iter(parts.map(str::to_ascii_lowercase));
     parts.pop();

@@ -13,7 +13,7 @@ use crate::reference::{PercolatorId, Reference, SCAN_LABELS};
 const MAX_WORDS: usize = 32;
 
 /// What stands before the scan in `run 7.17.17.2`, `run7 scan=17` or `mzspec:PXD1:run7:scan:17`.
-pub(super) fn run_in(title: &str) -> Option<&str> {
+pub fn run_in(title: &str) -> Option<&str> {
     let word_ends = title.match_indices(' ').map(|(end, _)| end).chain([title.len()]);
     let dotted = word_ends.map(|end| before_dotted_scan(&title[..end]));
     dotted.take(MAX_WORDS).flatten().next().or_else(|| beside_labelled_scan(title))
