@@ -40,7 +40,7 @@ class Probe:
 
     @property
     def has_control(self) -> bool:
-        return bool(re.search(r'"control" (not )?in sys\.argv|kits\.\w+ import .*\bCONTROL\b', self.path.read_text()))
+        return bool(re.search(r'"control" (not )?in sys\.argv|\bCONTROL\b', self.path.read_text()))
 
     @property
     def needs_real_data(self) -> bool:

@@ -16,7 +16,7 @@ The file is a bare number. Damage was noticed only if it left no number.
 The level is noted twice, in `level` and `level.copy`, both before it is in force. A node takes the highest of them that it supports, and refuses the folder if it supports neither.
 A checksum in the file was rejected: 0.3.0 would take such a note for damaged, and open a folder of level 16.
 
-That costs one more file, written once for each level. A damaged note stays so until the next level, and damage to both can still stop the node.
+That costs one more file, written once for each level. Damage to both can still stop the node. The first fix left a damaged note as it was, which was [O30](O30-damaged-note-lets-an-old-release-in.md).
 
 ## Tests
 

@@ -1,4 +1,4 @@
-//! A node's part in the mesh's [level](net::Level): marking its folder, and stopping if it is too old.
+//! A node's part in the mesh's [level](Level): marking its folder, and stopping if it is too old.
 //!
 //! `data_dir/level` names the highest level whose formats the folder may hold. It is written before
 //! that level is in force, and read before any other file. Without it, the level is the first.
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use net::{Endpoint, Role};
+use net::{Endpoint, Level, Role};
 
 const FILE: &str = "level";
 /// A note has no checksum, since 0.3.0 must read it. Damage can turn it into another number.
@@ -50,23 +50,36 @@ fn read_note(path: &Path) -> anyhow::Result<Option<u16>> {
     Ok(level)
 }
 
+/// Writes each note that does not name this level yet.
+fn note(data_dir: &Path, level: u16) -> anyhow::Result<()> {
+    let text = format!("{level}\n");
+    for path in NOTES.map(|name| data_dir.join(name)) {
+        if !std::fs::read(&path).is_ok_and(|held| held == text.as_bytes()) {
+            net::replace_file(&path, &text, 0o600)?;
+        }
+    }
+    Ok(())
+}
+
 /// Puts each level in force that the node hears of and supports. Never returns.
 pub(crate) async fn follow(data_dir: PathBuf, endpoint: Endpoint) {
     let (level, newest) = (endpoint.level(), endpoint.build().versions.newest);
+    // The level at the start is noted too, since one of its notes may be damaged.
+    let mut noted = Level::FIRST;
     loop {
         let heard = level.heard();
-        let (next, paths) = (heard.min(newest), NOTES.map(|name| data_dir.join(name)));
-        if next <= level.in_force() {
+        let (next, folder) = (heard.min(newest), data_dir.clone());
+        if next <= noted {
             level.heard_above(heard).await;
             continue;
         }
-        let mark = move || {
-            paths.iter().try_for_each(|path| net::replace_file(path, &format!("{next}\n"), 0o600))
-        };
-        match tokio::task::spawn_blocking(mark).await {
+        match tokio::task::spawn_blocking(move || note(&folder, next)).await {
             Ok(Ok(())) => {
-                tracing::info!(level = next, "a new level is in force");
-                level.put_in_force(next);
+                if next > level.in_force() {
+                    tracing::info!(level = next, "a new level is in force");
+                    level.put_in_force(next);
+                }
+                noted = next;
             }
             failure => {
                 tracing::warn!(?failure, "cannot note the new level, and keeps to the old one");
@@ -102,7 +115,7 @@ mod tests {
 
     use super::*;
 
-    const FIRST: u16 = net::Level::FIRST;
+    const FIRST: u16 = Level::FIRST;
 
     fn node(identity: Identity, newest: u16) -> Endpoint {
         let (keys, folder) =
@@ -159,6 +172,21 @@ mod tests {
             }
             std::fs::write(&path, whole).unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_note_is_written_again_so_that_an_older_release_still_refuses() {
+        let (folder, node) = (tempdir().unwrap(), lab(FIRST + 1));
+        note(folder.path(), FIRST + 1).unwrap();
+        std::fs::write(folder.path().join(FILE), "\0\0\0").unwrap();
+        resume(folder.path(), &node).unwrap();
+        tokio::spawn(follow(folder.path().into(), node));
+        let mended = async {
+            while read_note(&folder.path().join(FILE)).unwrap() != Some(FIRST + 1) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), mended).await.unwrap();
     }
 
     #[tokio::test]
