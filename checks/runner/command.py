@@ -56,7 +56,8 @@ def runs_of(probes: list[Probe], options: argparse.Namespace) -> list[tuple[Prob
 
 def control_of(job: Job) -> Job:
     """A probe learns that it is the control from its argument, or from its environment."""
-    return replace(job, name=f"{job.name}+control", command=[*job.command, "control"], is_expected_to_fail=False, environment={**job.environment, "CONTROL": "1"})
+    environment = {**job.environment, "CONTROL": "1"}
+    return replace(job, name=f"{job.name}+control", command=[*job.command, "control"], is_expected_to_fail=False, environment=environment)
 
 
 def probe_jobs(chosen: list[tuple[Probe, bool]], is_each_alone: bool) -> Iterator[Job]:
