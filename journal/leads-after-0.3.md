@@ -69,7 +69,7 @@ Of about a million new schedules, 22 failed. Thirteen were G34 to G37. These are
 
 - Five had "an ordinary restore needs an operator", which is how F783 shows. We did not trace them.
 - In one, at level 15, all three nodes got other disks, and a withdrawn run came back. That is S15.
-- In 41003071 the checker was wrong. A lone node's damaged ledger lost the context of a replacement that had no receipt, which then inherited. The checker now allows that exactly where it allows no context at all.
+- In 41003071 the checker was wrong. A lone node's damaged ledger lost the context of a replacement that had no receipt, which then inherited. Letting the checker allow that wherever it allows no context was undone: a second reader showed that it then excused G30 and G37 after any lost disk. It would have to note the loss at the time of the fault.
 - In 41027260 an index keeps another reading than is recorded. The record and the file are both lost, the file is sent again with other flags, and the node restarts before it has a number.
   The model's index is that of 0.3.0, which does not know its readings. A later one does, and is dropped. It has not been staged.
 

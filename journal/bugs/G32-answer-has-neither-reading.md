@@ -21,7 +21,7 @@ We did not ignore the later retirements instead, since a read may bring one that
 ## Tests
 
 The quick tests are `a_retirement_that_a_read_brings_comes_with_the_deposits_before_it` and `a_retirement_that_a_lab_names_comes_with_the_deposits_before_it`.
-The lab's simulation now checks that no answer has a gap in a run, although its usual schedules pass that without the fix too. No probe shows it on real processes: our attempt held the batch up before the lab had searched, and passed.
+The lab's simulation now checks that no answer has a gap in a run, although its usual schedules pass that without the fix too. The probe `answer_has_neither_reading`, by a second tester, shows it on real processes: in 3 of 5 rounds before the fix, and in none after. With gateways that were cut off again and again, it had hit up to 72 runs in two minutes. Gateways of 0.3.0 still have it ([G51](G51-old-gateway-answers-with-neither-reading.md)).
 `a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read` had expected this very state of a second lab. That lab now only gains a deposit there, and is still not asked again.
 
 ## Cost

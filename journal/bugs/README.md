@@ -11,6 +11,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O31 | [A registrar that was paused while all replicas moved never finds them, and so neither do the nodes that ask it](O31-paused-registrar-loses-the-moved-replicas.md) |
 | O32 | [After a restore of the administrator's folder, `admin found` keeps a key for another host](O32-restored-found-keeps-a-key-for-another-host.md) |
 | O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
+| G50 | [An upload that is refused gives its context to another reading of the same files (G30's sibling, not cured by 3a1b8faf)](G50-refused-upload-gives-its-context-away.md) |
+| G51 | [A gateway of 0.3.0 has G32, and nothing says so](G51-old-gateway-answers-with-neither-reading.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
 | G34 | [A deposit whose withdrawal is lost everywhere is counted, but not searched](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |

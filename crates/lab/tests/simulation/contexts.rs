@@ -28,8 +28,6 @@ pub struct Change {
     pub context: DepositContext,
     /// In place of that: whatever this deposit may have, but for these of its changes.
     pub inherits: Option<(Digest, Vec<usize>)>,
-    /// It may be met only where no context at all may be.
-    pub stands_for_none: bool,
     /// The run of a node that is still at work on it.
     pub under_way_at: Option<(NodeId, u64)>,
     /// Another node may carry it out at any time, unless it is confirmed.
@@ -308,9 +306,7 @@ impl World {
         while let Some(source @ (file, overruled, is_rival)) = left.pop() {
             let is_lost = lost.contains(&(lab, file));
             let stands = |(place, it): &(usize, &Change)| {
-                let counted = if it.stands_for_none { &changes[&(lab, file)][0] } else { it };
-                let is_latest = counted.outranked_at.is_none_or(|time| at <= time)
-                    && (first == 0 || !it.stands_for_none);
+                let is_latest = it.outranked_at.is_none_or(|time| at <= time);
                 is_lost || is_rival || is_latest && !overruled.contains(place)
             };
             if !seen.insert(source) {

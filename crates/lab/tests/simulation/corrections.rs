@@ -118,8 +118,8 @@ impl World {
         let Some(old) = old else { return self.give_context(node, new, then) };
         if !self.contexts.may_inherit {
             // It inherits all the same, if every copy of its own context is lost.
-            let inherits = Some((old, Vec::new()));
-            let inherited = Change { inherits, stands_for_none: true, ..Change::default() };
+            let (inherits, outranked_at) = (Some((old, Vec::new())), Some(self.began));
+            let inherited = Change { inherits, outranked_at, ..Change::default() };
             self.contexts.changes_mut(self.nodes[node].lab, new).push(inherited);
             return self.give_context(node, new, then);
         }
