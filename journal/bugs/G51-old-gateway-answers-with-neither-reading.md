@@ -5,7 +5,7 @@ An independent tester of the fixes of replacements found it. It is open, and no 
 **Promises.** BRIEF-2, BRIEF-4, SAVE-10 ("One of the two readings is searched at every moment"), UPGRADE-1.
 
 **How it shows.** G32's scene (a gateway is cut from the directory for 1.4 s while a run is replaced), with gateways of 0.3.0. The answer covers the lab, and has neither reading.
-Searches, `where`, `after` and look-ups all show it. core5's G32.md says that 0.3.0 cannot be staged. It can, if the uploads name their `sources`.
+Searches, `where`, `after` and look-ups all show it. 0.3.0 can be staged only if the uploads name their `sources`.
 
 **How often.** The probe: 9 of 20 answers with old gateways beside new nodes, and 9 of 20 in a mesh all of 0.3.0 (`all`). 0 of 20 with `control`, and 0 of 20 if only the labs are old (`labs`).
 

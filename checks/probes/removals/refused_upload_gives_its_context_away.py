@@ -1,6 +1,7 @@
 """G50. "After a 400 or 409 nothing is kept." "A context is saved as its deposit is."
 
-Two `deposit` commands send one run at once, each with a context, and only one with `--skip-ion-check`. One ends with 409, and the other's deposit has its context for good.
+Two `deposit` commands send one run at once, each with a context, and only one with `--skip-ion-check`.
+One ends with 409, and the other's deposit has its context for good.
 No fault is needed. With `control` the second command starts after the first has ended. A number gives the lab's nodes.
 """
 import json

@@ -19,7 +19,7 @@ from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.verdict import need, until
 
 ROUNDS, QUERY = 5, [spectrum_of(peptide_number(0))]
-RELEASE = os.environ.get("SPECTRAMESH_OLD", "/work/bin/spectramesh-124c1e1f")
+RELEASE = os.environ["SPECTRAMESH_OLD"]
 OLD_ROLE = None if "control" in sys.argv else "lab" if "labs" in sys.argv else "gateway"
 UPLOAD = f"/v1/deposits?name=run.mgf&revision=3&sources={'ab' * 32}"
 
