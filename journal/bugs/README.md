@@ -652,6 +652,13 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U74 | [A table whose ranks count from 0 had its second-ranked matches deposited](U74-ranks-from-zero-let-second-matches-pass.md) |
 | R36 | [An error about a table's proteins gave a line of the run](R36-error-about-proteins-lacks-the-tables-line.md) |
 | R37 | [An SDRF's abbreviations could give a wrong context](R37-sdrf-misreads-abbreviations.md) |
+| U101 | [In a PIN whose ScanNr counts its rows, later ranks entered the estimate of q-values](U101-later-ranks-enter-the-estimate.md) |
+| U102 | [One row of rank 0 dropped all the other matches of its run](U102-stray-rank-of-zero-drops-a-run.md) |
+| U100 | [An mzTab's decoys were saved if `opt_global_is_target` marked them](U100-mztab-column-of-targets-is-ignored.md) |
+| U105 | [`(K)PEPK(X)` was saved with a loss of lysine](U105-rare-flank-is-read-as-a-modification.md) |
+| X43 | [The residue that an mzIdentML's modification named was not compared](X43-mzidentml-residue-is-not-compared.md) |
+| X45 | [The scans that MaxQuant 2 had rejected were still saved](X45-maxquant-2s-rejected-scans-are-saved.md) |
+| X46 | [A runner-up was still saved if the score of its table was not read](X46-tied-runner-up-is-saved.md) |
 | U76 | [An SDRF's country `NA` was taken for a blank in silence](U76-sdrf-takes-namibia-for-a-blank.md) |
 | U77 | [A no-break space beside an SDRF's data file parted the row from its run](U77-no-break-space-parts-an-sdrf-row.md) |
 | U78 | [Of two terms in an SDRF's cell, only the first was read](U78-sdrf-reads-only-a-cells-first-term.md) |

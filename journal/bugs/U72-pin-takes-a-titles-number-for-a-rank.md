@@ -22,4 +22,4 @@ We did not go by whether the id's scan contradicts `ScanNr`. Some writers count 
 
 ## Cost
 
-A later rank whose first has no row of the same `ScanNr` is not saved, but counts in the summary, and in an estimate of q-values. The id's last number but one is still taken for the charge. Where that is wrong, the match is reported as faulty. A run that 0.3.0 misread so has other entries now, and needs `--replace`, also if it was lost.
+At first, a later rank whose first had no row of the same `ScanNr` entered the estimate of q-values ([U101](U101-later-ranks-enter-the-estimate.md)). The id's last number but one is still taken for the charge. Where that is wrong, the match is reported as faulty. A run that 0.3.0 misread so has other entries now, and needs `--replace`, also if it was lost.

@@ -12,7 +12,7 @@ The readers of tables and of pepXML kept every rank up to 1.
 
 ## Fix
 
-A run's ranks count from 0 if one of its spectra has both 0 and 1, in any order, and whether or not they pass the cut (`formats/identifications/ranks.rs`). All its rows of rank 1 then go, before q-values are estimated. A 0 alone is not enough, since some tools write it for a match that they have not ranked.
+A run's ranks count from 0 if one of its spectra has both 0 and 1, in any order, and whether or not they pass the cut (`formats/identifications/ranks.rs`). All its rows of rank 1 then go, before q-values are estimated. A 0 alone is not enough, since some tools write it for a match that they have not ranked. If only a few spectra have both, the file is refused ([U102](U102-stray-rank-of-zero-drops-a-run.md)).
 
 ## Tests
 

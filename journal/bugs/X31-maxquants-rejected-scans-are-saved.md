@@ -12,7 +12,7 @@ The column `Identified` was not read. The watcher's choice was [X30](X30-prefilt
 
 ## Fix
 
-A row with `-` there is one that the file rejects, so it is left out and counted.
+A row with `-` there is one that the file rejects, so it is left out and counted. So is one with a blank ([X45](X45-maxquant-2s-rejected-scans-are-saved.md)).
 
 ## Tests
 

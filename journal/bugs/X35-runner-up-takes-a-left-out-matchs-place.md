@@ -12,7 +12,7 @@ Only a match that was kept counted as the spectrum's best. The check for unrepor
 
 ## Fix
 
-A match that is left out still beats those with a worse q-value or score. Equal ones are still judged each by itself, and so is a second peptide of another precursor.
+A match that is left out still beats those with a worse q-value or score. A second peptide of another precursor is still judged by itself. For equal matches, see [X46](X46-tied-runner-up-is-saved.md).
 
 ## Tests
 

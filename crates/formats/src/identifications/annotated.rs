@@ -6,7 +6,7 @@ use super::checks::{Checked, objection};
 use super::locate::Location;
 use super::row::Match;
 use crate::fields::Charge;
-use crate::peptide::Tolerance;
+use crate::peptide::{Composition, Tolerance};
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, Record};
@@ -48,6 +48,23 @@ fn merit((row, checked): &(Match, Checked)) -> impl PartialOrd + use<> {
 /// How the search ranks a match. Less is better.
 fn standing(row: &Match) -> impl PartialOrd + use<> {
     (row.q_value.unwrap_or(f64::INFINITY), row.score.is_none(), row.score)
+}
+
+/// Without its modifications.
+fn sequence(checked: &Checked) -> Option<String> {
+    let (peptide, _) = checked.outcome.as_ref().ok()?;
+    Some(Composition::of(peptide.proforma()).ok()?.sequence)
+}
+
+/// Why a match is left out if another sequence, which is `incomplete`, may have beaten it by a
+/// score that is not read.
+fn tie_with(incomplete: &[(Match, Checked)], row: &Match, checked: &Checked) -> Option<String> {
+    let (rival, _) = incomplete.iter().find(|(rival, theirs)| {
+        theirs.is_second_peptide == checked.is_second_peptide
+            && standing(rival) == standing(row)
+            && sequence(checked).is_some_and(|own| Some(own) != sequence(theirs))
+    })?;
+    Some(format!("it ties with {}, which lacks a modification", excerpt(&rival.notation)))
 }
 
 impl<'a> AnnotatedRun<'a> {
@@ -101,6 +118,10 @@ impl<'a> AnnotatedRun<'a> {
         // The best that is left out, for the instrument's precursor and for others. A match that
         // it has beaten is a runner-up, also in a table without ranks.
         let mut unsupported = [None, None];
+        let is_incomplete = |(row, checked): &&(Match, Checked)| {
+            !row.decoy && (checked.shift.is_some() || checked.unreported.is_some())
+        };
+        let incomplete = Vec::from_iter(rows.iter().filter(is_incomplete).cloned());
         for pair in rows {
             let (own_merit, (row, checked)) = (merit(&pair), pair);
             let is_decoy = row.decoy && row.fault.is_none();
@@ -115,7 +136,11 @@ impl<'a> AnnotatedRun<'a> {
                         self.leave_out(&row, "the spectrum has a better match".into());
                     }
                 }
-            } else if let Some(reason) = self.doubt(&checked).filter(|_| !is_decoy) {
+            } else if let Some(reason) = self
+                .doubt(&checked)
+                .or_else(|| tie_with(&incomplete, &row, &checked))
+                .filter(|_| !is_decoy)
+            {
                 rival.get_or_insert(standing(&row));
                 self.left_out.unsupported += 1;
                 self.leave_out(&row, reason);

@@ -196,7 +196,14 @@ impl Columns {
 /// The name of a column that speaks of decoys.
 fn possible_marks(header: &Header) -> Option<String> {
     let speaks_of_them = |name: &String| name.contains("decoy") || name.contains("reverse");
+    let is_of_targets = |name: &String| {
+        matches!(
+            as_global(name).as_deref(),
+            Some("optglobalistarget" | "optglobaltarget" | "optgloballabel")
+        )
+    };
     let place = header.folded.iter().position(speaks_of_them).or(header.column("istarget target"));
+    let place = place.or_else(|| header.folded.iter().position(is_of_targets));
     Some(excerpt(&header.written[place?]))
 }
 

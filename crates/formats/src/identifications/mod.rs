@@ -100,7 +100,9 @@ pub struct TableRules {
 #[derive(Clone)]
 pub struct Identifications {
     file: String,
+    /// It is cut already, unless it [needs titles](Table::needs_titles).
     table: Table,
+    summary: Summary,
     rules: TableRules,
 }
 
@@ -121,14 +123,14 @@ impl Identifications {
     ) -> Result<Self, FileError> {
         let (file, lines) = (file_name.to_owned(), Lines::open(source, file_name)?);
         match read_table(lines, file_name, &rules) {
-            Ok(table) => Ok(Self { file, table, rules }),
+            Ok((summary, table)) => Ok(Self { file, table, summary, rules }),
             Err(Stop::Faulty(reason)) => Err(FileError::Identifications { file, reason }),
             Err(Stop::Disk(reason)) => Err(FileError::Disk { file, reason }),
         }
     }
 
     pub fn summary(&self) -> &Summary {
-        &self.table.summary
+        &self.summary
     }
 
     /// Streams the run's identified spectra, after passes that find them. Where the table
@@ -138,11 +140,17 @@ impl Identifications {
         mut run: impl Read + Seek + Send + 'a,
         run_path: impl AsRef<Path>,
     ) -> Result<AnnotatedRun<'a>, FileError> {
-        let Self { file, table, rules } = self;
+        let Self { file, mut table, rules, .. } = self;
         let run_name = run_path.as_ref().to_string_lossy();
         let run_name = run_name.rsplit('/').next().unwrap_or(&run_name);
         let run_path = rules.run.as_deref().map_or(run_path.as_ref(), Path::new);
         let refuse = |reason| FileError::Identifications { file: file.clone(), reason };
+        if table.needs_titles() {
+            let titles = pass_over(&mut run, run_name, |_, records| {
+                records.filter_map(|record| record.title).collect()
+            })?;
+            table = table.cut_with_titles(&titles).map_err(refuse)?;
+        }
         let rows = table.into_run(run_path).map_err(refuse)?;
         let survey = pass_over(&mut run, run_name, |format, records| {
             let mut survey = NameSurvey::default();
@@ -202,7 +210,11 @@ fn refuse_columns(rules: &TableRules, format: &str) -> Result<(), String> {
     })
 }
 
-fn read_table(mut lines: Lines<'_>, name: &str, rules: &TableRules) -> Result<Table, Stop> {
+fn read_table(
+    mut lines: Lines<'_>,
+    name: &str,
+    rules: &TableRules,
+) -> Result<(Summary, Table), Stop> {
     lines.peek();
     if let Some(fault) = lines.failure().filter(|fault| fault.is_of_disk()) {
         return Err(fault.clone().into());
@@ -225,5 +237,10 @@ fn read_table(mut lines: Lines<'_>, name: &str, rules: &TableRules) -> Result<Ta
             None => stop,
         })?;
     }
-    Ok(table.finish()?)
+    table.settle_ranks()?;
+    if table.needs_titles() {
+        return Ok((table.summary_without_titles()?, table));
+    }
+    let table = table.cut(|_| false)?;
+    Ok((table.summary.clone(), table))
 }

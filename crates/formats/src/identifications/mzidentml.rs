@@ -238,6 +238,9 @@ struct OpenPeptide {
     in_modification: bool,
     /// Counted from 1, with 0 for the N-terminus.
     modifications: Vec<(i64, String)>,
+    /// The positions that name their residues, with those.
+    named_sites: Vec<(i64, String)>,
+    has_substitution: bool,
     fault: Option<PeptideError>,
 }
 
@@ -253,10 +256,12 @@ impl OpenPeptide {
                 let position = element.number("location")?.unwrap_or(SiteList::UNLOCALISED);
                 let spelling = mass.map(|mass| peptide::shift(mass, 4));
                 self.modifications.push((position, spelling.unwrap_or_default()));
+                self.named_sites.push((position, element.text("residues")?.into()));
                 self.in_modification = true;
             }
             "cvParam" if self.in_modification => self.name_modification(element)?,
             "SubstitutionModification" => {
+                self.has_substitution = true;
                 let index = element.number::<usize>("location")?.and_then(|at| at.checked_sub(1));
                 let residue = index.and_then(|index| self.residues.get_mut(index));
                 match (residue, element.text("replacementResidue")?.as_bytes()) {
@@ -292,10 +297,24 @@ impl OpenPeptide {
         self.in_modification &= name != "Modification";
     }
 
+    /// A terminus, a substitution and a letter that stands for several residues contradict nothing.
+    fn contradicted_site(&self) -> Option<PeptideError> {
+        let is_definite = |it: &u8| it.is_ascii_uppercase() && !b"BJXZ".contains(it);
+        self.named_sites.iter().filter(|_| !self.has_substitution).find_map(|(position, named)| {
+            let residue = self.residues.get(usize::try_from(*position).ok()?.checked_sub(1)?)?;
+            let letters = Vec::from_iter(named.bytes().filter(|it| !it.is_ascii_whitespace()));
+            let are_definite =
+                !letters.is_empty() && letters.iter().chain([residue]).all(is_definite);
+            (are_definite && !letters.contains(residue))
+                .then(|| PeptideError::Site(format!("{} at {position}", excerpt(named))))
+        })
+    }
+
     fn finish(self) -> (String, String, Result<Peptide, PeptideError>) {
         let sequence = String::from_utf8_lossy(&self.residues).into_owned();
+        let contradiction = self.contradicted_site();
         let parse = || Peptide::with_list(&sequence, SiteList::Placed(&self.modifications));
-        let peptide = self.fault.map_or_else(parse, Err);
+        let peptide = self.fault.or(contradiction).map_or_else(parse, Err);
         (self.id, sequence, peptide)
     }
 }

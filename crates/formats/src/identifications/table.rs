@@ -1,6 +1,6 @@
 //! The first-ranked matches of a search, whatever file they came from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use super::confidence::{self, Confidence};
@@ -145,14 +145,13 @@ impl Table {
         Ok(())
     }
 
-    fn settle_ranks(&mut self) -> Result<(), String> {
-        for row in std::mem::take(&mut self.held) {
-            self.kept_bytes -= bytes_of(&row);
-            if !row.rank.is_some_and(|rank| self.ranks.has_better(rank)) {
-                self.count_and_keep(row)?;
-            }
-        }
+    /// For after the last row.
+    pub fn settle_ranks(&mut self) -> Result<(), String> {
         let ranks = std::mem::take(&mut self.ranks);
+        ranks.check_first_is_clear()?;
+        for row in self.held.extract_if(.., |row| row.rank.is_some_and(|it| ranks.has_better(it))) {
+            self.kept_bytes -= bytes_of(&row);
+        }
         self.matches.retain(|row| !has_rank_one(row) || !ranks.count_from_zero_in(&row.run));
         for (run, counts) in std::mem::take(&mut self.of_rank_one) {
             if !ranks.count_from_zero_in(&run) {
@@ -163,9 +162,33 @@ impl Table {
         Ok(())
     }
 
-    /// Makes the cut, once every row is known.
-    pub fn finish(mut self) -> Result<Self, String> {
-        self.settle_ranks()?;
+    /// Whether the cut must wait for the titles of the run.
+    pub fn needs_titles(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// What can be said without the run. Held rows count only if the others make no table.
+    pub fn summary_without_titles(&self) -> Result<Summary, String> {
+        match self.clone().cut(|_| false) {
+            Ok(table) if table.summary.matches > 0 => Ok(table.summary),
+            _ => Ok(self.clone().cut(|_| true)?.summary),
+        }
+    }
+
+    /// A held row is a later rank, unless its id is one of `titles`.
+    pub fn cut_with_titles(self, titles: &HashSet<String>) -> Result<Self, String> {
+        let is_title = |it: &Reference| matches!(it, Reference::Title(id) if titles.contains(id));
+        self.cut(|row| row.references.iter().any(is_title))
+    }
+
+    /// Makes the cut, once the ranks are settled. `is_first` is asked of each held row.
+    pub fn cut(mut self, is_first: impl Fn(&Match) -> bool) -> Result<Self, String> {
+        for row in std::mem::take(&mut self.held) {
+            self.kept_bytes -= bytes_of(&row);
+            if is_first(&row) {
+                self.count_and_keep(row)?;
+            }
+        }
         if self.summary.confidence == Confidence::Unknown {
             super::least_margin::reject_weak_matches(&mut self.matches);
         }

@@ -226,7 +226,8 @@ impl Cells<'_> {
         }
         found.rejected = found.score.is_some_and(Score::is_too_weak)
             || self.text(Role::Verdict).is_some_and(|verdict| verdict == "Rejected")
-            || self.text(Role::Identified).is_some_and(|mark| mark == "-")
+            || (self.columns.of(Role::Identified).is_some()
+                && self.text(Role::Identified).as_deref() != Some("+"))
             || self.text(Role::OurVerdict).is_some_and(|verdict| verdict != "confident");
         let is_tie = peptide == Err(PeptideError::Several);
         match self.marked_as_decoy(is_tie)?.max(our_id.map(|id| id.decoy)) {

@@ -38,9 +38,10 @@ pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
 
 /// Spectrum Mill and Scaffold put the residues around a peptide in brackets: `(K)PEPK(A)`.
 pub(super) fn without_flanks(text: &str) -> Cow<'_, str> {
-    let is_flank = |it: &[u8]| matches!(it, [b'(', residue, b')'] if b"ACDEFGHIKLMNPQRSTVWY-".contains(residue));
+    let is_flank = |it: &[u8]| matches!(it, [b'(', b'A'..=b'Z' | b'-' | b'*', b')']);
     let peptide = text.trim();
-    let end = peptide.rfind(")/").map_or(peptide.len(), |at| at + 1);
+    let before_charge = peptide.trim_end_matches(|it: char| it.is_ascii_digit());
+    let end = peptide.rfind(")/").map_or(before_charge.len(), |at| at + 1);
     match end > 6 && [0, end - 3].iter().all(|&at| is_flank(&peptide.as_bytes()[at..at + 3])) {
         true => [&peptide[3..end - 3], &peptide[end..]].concat().into(),
         false => text.into(),

@@ -140,3 +140,97 @@ fn the_best_sequence_of_a_scan_that_maxquant_did_not_identify_is_left_out() {
                  run~1~+~DEFTYK~_DEFTYK_\nrun~2~-~LTEFVAK~_LTEFVAK_\n";
     deposit(table, &run_of(&["DEFTYK", "LTEFVAK"])).saves(&["DEFTYK"]);
 }
+
+#[test]
+fn the_blank_by_which_maxquant_2_rejects_a_scan_is_obeyed() {
+    let table = "Raw file~Scan number~Identified~Sequence~Modified sequence\n\
+                 run~1~+~DEFTYK~_DEFTYK_\nrun~2~~LTEFVAK~_LTEFVAK_\n";
+    deposit(table, &run_of(&["DEFTYK", "LTEFVAK"])).saves(&["DEFTYK"]);
+}
+
+#[test]
+fn a_column_of_targets_is_asked_about_in_any_scope() {
+    let run = run_of(&["DEFTYK", "LTEFVAK"]);
+    for column in ["opt_global_is_target", "opt_ms_run[1]_target", "opt_global_label"] {
+        let table = mztab(column, ["true", "false"]);
+        deposit(&table, &run).fails("may mark decoys");
+        deposit_with(&table, &run, "run.mgf", with_columns(&[&format!("label={column}")]))
+            .saves(&["DEFTYK", "decoy"]);
+    }
+}
+
+#[test]
+fn a_stray_rank_of_zero_does_not_drop_the_rest_of_its_run() {
+    let peptides = ["DEFTYK", "LTEFVAK", "AGLQFPVGR"];
+    let table = "scan~peptide~rank\n1~DEFTYK~1\n2~LTEFVAK~1\n3~AGLQFPVGR~1\n1~DEFTYK~0\n";
+    deposit(table, &run_of(&peptides)).fails("--column rank=none");
+    deposit_with(table, &run_of(&peptides), "run.mgf", with_columns(&["rank=none"]))
+        .saves(&peptides);
+}
+
+/// Its `ScanNr` counts the rows. Each row is an id, a label, a score and a peptide.
+fn scored_pin(rows: &[(String, i8, u8, String)]) -> String {
+    let rows = rows.iter().zip(1..).map(|((id, label, score, it), nth)| {
+        format!("{id}\t{label}\t{nth}\t{score}\t-.{it}.-\tP1\n")
+    });
+    format!("SpecId\tLabel\tScanNr\tXcorr\tPeptide\tProteins\n{}", String::from_iter(rows))
+}
+
+/// Ten good targets, a decoy, and two poor targets at q = 2/12.
+fn label_and_score(scan: u64) -> (i8, u8) {
+    match scan {
+        ..=10 => (1, 9),
+        11 => (-1, 5),
+        _ => (1, 2),
+    }
+}
+
+#[test]
+fn later_ranks_stay_out_of_the_estimate_if_a_pin_counts_its_rows() {
+    let peptides = Vec::from_iter((1..=13).map(peptide_number));
+    let mut rows = Vec::new();
+    for (scan, peptide) in (1..).zip(&peptides) {
+        let (label, score) = label_and_score(scan);
+        rows.push((format!("run_{scan}_2_1"), label, score, peptide.clone()));
+        if scan <= 10 {
+            rows.push((format!("run_{scan}_2_2"), 1, 8, peptide_number(100 + scan)));
+        }
+    }
+    let (table, mut rules) = (scored_pin(&rows), with_columns(&[]));
+    rules.max_q = Some(0.11);
+    deposit_with(&table, &run_of(&peptides), "run.mgf", rules).saves(&peptides[..10]);
+    let read = Identifications::read(table.as_bytes(), "table", Some(0.11)).unwrap();
+    assert_eq!((read.summary().matches, read.summary().passing), (13, 10));
+}
+
+#[test]
+fn rows_that_titles_confirm_are_in_the_estimate() {
+    let rows = Vec::from_iter((1..=13).map(|scan| {
+        let (label, score) = label_and_score(scan);
+        (format!("HeLa_200_2_{scan}"), label, score, peptide_number(scan))
+    }));
+    let run = String::from_iter(rows.iter().zip(1..).map(|((title, .., peptide), scan)| {
+        spectrum(&format!("TITLE={title}\nSCANS={scan}"), peptide)
+    }));
+    let mut rules = with_columns(&[]);
+    rules.max_q = Some(0.11);
+    deposit_with(&scored_pin(&rows), &run, "run.mgf", rules)
+        .saves(&Vec::from_iter((1..=10).map(peptide_number)));
+}
+
+#[test]
+fn another_sequence_that_ties_with_an_incomplete_match_is_left_out_too() {
+    let others = Vec::from_iter((0..4).map(peptide_number));
+    let rows =
+        String::from_iter(others.iter().zip(1..).map(|(it, scan)| format!("{scan}~{it}~0\n")));
+    let run = run_of(&[&others[..], &["LVTDELGEFAK".to_owned()]].concat());
+    let with =
+        |[a, b]: [&str; 2]| deposit(&format!("scan~peptide~q\n{rows}5~{a}~0\n5~{b}~0\n"), &run);
+    for tie in [["LVTNELGEFAK", "LVTDLEGEFAK"], ["LVTDLEGEFAK", "LVTNELGEFAK"]] {
+        let outcome = with(tie);
+        outcome.saves(&others);
+        assert!(outcome.left_out.iter().any(|it| it.contains("ties with")), "{outcome:?}");
+    }
+    let complete = "LVTN[Deamidated]ELGEFAK";
+    with(["LVTNELGEFAK", complete]).saves(&[&others[..], &[complete.to_owned()]].concat());
+}

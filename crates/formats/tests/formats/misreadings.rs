@@ -204,3 +204,32 @@ fn a_listed_site_must_have_the_residue_that_it_names() {
         with(site).fails(site);
     }
 }
+
+#[test]
+fn an_mzidentmls_site_must_have_a_residue_that_it_names() {
+    let with = |location: u8, residues: &str, peptide: &str| {
+        let table = format!(
+            r#"<MzIdentML><Peptide id="p"><PeptideSequence>LVTSELGEFAK</PeptideSequence>
+            <Modification location="{location}" residues="{residues}" monoisotopicMassDelta="42.010565"/>
+            </Peptide><SpectrumIdentificationResult spectrumID="index=0">
+            <SpectrumIdentificationItem chargeState="2" peptide_ref="p"></SpectrumIdentificationItem>
+            </SpectrumIdentificationResult></MzIdentML>"#
+        );
+        deposit(&table, &run_of(&[peptide]))
+    };
+    let (inner, terminal) = ("LVTS[Acetyl]ELGEFAK", "[Acetyl]-LVTSELGEFAK");
+    for residues in ["S", "T S", "ST", ".", "", "X", "N-term"] {
+        with(4, residues, inner).saves(&[inner]);
+    }
+    with(0, "M", terminal).saves(&[terminal]);
+    with(3, "S", inner).fails("S at 3");
+}
+
+#[test]
+fn any_capital_or_a_stop_may_be_a_flank() {
+    for text in ["(K)DEFTYK(X)", "(U)DEFTYK(A)", "(K)DEFTYK(*)"] {
+        assert_eq!(in_libraries(text, Readers::Current), ["DEFTYK"; 3]);
+    }
+    let charged = spectramesh_formats::Peptide::in_table("(K)DEFTYK(A)2").unwrap();
+    assert_eq!((charged.proforma(), charged.charge()), ("DEFTYK", Some(2)));
+}
