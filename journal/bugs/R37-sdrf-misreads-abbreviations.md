@@ -12,7 +12,7 @@ This is what [the fix of R35](R35-sdrf-misreads-other-spellings.md) left. Its au
 
 ## Fix
 
-A cell is cut to a month only if all of it is understood: days and times of that month, and what joins them. `HEALTHY` has the usual abbreviations, such as `HC`, `HV` and `Ctrl`, and numbers and brackets around them do not matter.
+A cell is cut to a month only if all of it is understood: days and times of that month, and what joins them. A day has at most two digits. At first it could have more, and an independent tester found that `2020-03-2021` then passed as March. `HEALTHY` has the usual abbreviations, such as `HC`, `HV` and `Ctrl`, and numbers and brackets around them do not matter.
 
 A draft took every word of up to three letters for a control. That took `HIV` from pools, so it was dropped. The rule is therefore still a list, and a control under a name of the lab's own passes for a disease.
 

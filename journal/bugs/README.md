@@ -610,6 +610,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | X35 | [A runner-up was saved in place of a best match that a check had left out](X35-runner-up-takes-a-left-out-matchs-place.md) |
 | X36 | [A filter for `COVID-19` found `COVID-19 (PCR: negative)`](X36-remark-in-brackets-is-dropped.md) |
 | X37 | [Python found nothing in silence for a filter by `None`, or as of an answer without labs](X37-python-searches-for-nothing-in-silence.md) |
+| X40 | [`lab watch --prefiltered` took the raw table while the filtered one had not settled](X40-touched-table-ends-a-prefiltered-hold.md) |
+| X41 | [`HeLa` did not find `HeLa (RRID:CVCL_0030)`](X41-term-with-a-dash-hides-its-name.md) |
+| X42 | [An SDRF's `not synthetic` removed the origin `clinical`](X42-not-synthetic-removes-other-origins.md) |
+| X44 | [Python searched for the name of a `(str, Enum)` member](X44-python-searches-for-an-enums-name.md) |
 | X38 | [Runs whose SDRF file listed TMT2plex, iodoTMT6plex or TMT10plex got the label TMT6plex](X38-other-tags-are-called-tmt6plex.md) |
 | X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
@@ -662,6 +666,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U76 | [An SDRF's country `NA` was taken for a blank in silence](U76-sdrf-takes-namibia-for-a-blank.md) |
 | U77 | [A no-break space beside an SDRF's data file parted the row from its run](U77-no-break-space-parts-an-sdrf-row.md) |
 | U78 | [Of two terms in an SDRF's cell, only the first was read](U78-sdrf-reads-only-a-cells-first-term.md) |
+| U103 | [A pool with a gap was published as healthy if its control was written by accession](U103-sdrf-misses-a-control-by-its-accession.md) |
+| U104 | [A cell's second name was lost unless it followed as `;NT=`](U104-sdrf-loses-a-name-that-is-joined-otherwise.md) |
 | U79 | [The residues around `(K)PEPK(A)` were read as modifications](U79-flanks-are-read-as-modifications.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | G13 | [With `--whole-sdrf`, one synthetic run makes the whole library `synthetic`](G13-one-synthetic-row-makes-a-library-synthetic.md) |

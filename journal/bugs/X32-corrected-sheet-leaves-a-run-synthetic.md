@@ -12,7 +12,7 @@ An independent tester of clients and files found it.
 
 ## Fix
 
-If no row of that column says `synthetic`, an earlier origin `synthetic` is removed, with the usual warning. Any other stays. A replacement does not inherit an origin against such a sheet either.
+If no row of that column says `synthetic`, an earlier origin `synthetic` is removed, with the usual warning. Any other stays. At first the whole field was removed, also from a replacement, which caused [X42](X42-not-synthetic-removes-other-origins.md).
 
 ## Tests
 
@@ -20,4 +20,4 @@ If no row of that column says `synthetic`, an earlier origin `synthetic` is remo
 
 ## Cost
 
-A replacement whose sheet gives no value at all loses any origin, as it does with a sheet that gives some.
+A replacement whose sheet gives no value at all inherits any origin, with a warning if that is `synthetic`.

@@ -1,5 +1,6 @@
 """The commands, the package and the page claim only what was asked and answered, and text stays text."""
 
+import enum
 import http.server
 import json
 import pickle
@@ -178,3 +179,9 @@ def test_a_filter_by_something_that_is_no_text_is_refused(mesh, queries, value):
 def test_as_of_a_search_that_covered_no_lab_is_refused(mesh, queries):
     with pytest.raises(ValueError, match="covered no lab"):
         spectramesh.Client(mesh.url, mesh.token).search(queries, as_of={})
+
+
+def test_a_filter_by_a_member_of_an_enum_searches_for_its_text(mesh, queries):
+    human = enum.Enum("Organism", {"HUMAN": "human"}, type=str).HUMAN
+    answer = spectramesh.Client(mesh.url, mesh.token).search(queries, where={"organism": human})
+    assert answer.options["where"] == {"organism": ["human"]}

@@ -85,7 +85,7 @@ fn is_term(text: &str) -> bool {
 fn may_be_a_term(text: &str) -> bool {
     let is_of_a_term = |it: char| it.is_ascii_alphanumeric() || "-_.:".contains(it);
     let has_shape = text.split_once(':').is_some_and(|(ontology, id)| {
-        let code = id.split(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or(id);
+        let code = id.split('.').next().unwrap_or(id);
         ontology.starts_with(char::is_alphabetic)
             && code.len() >= 3
             && code.matches(char::is_numeric).count() >= 2
@@ -233,6 +233,7 @@ mod tests {
         for term in ["ICD10CM:B54", "ICD-10:B50.9", "UMLS:C0024530", "txid:562", "DOID: 12365"] {
             assert!(is_found(term), "{term}");
         }
+        assert!(is_found("RRID:CVCL_0030") && is_found("ATCC:CCL-81"));
         for remark in ["PCR: negative", "PCR:negative", "1:10", "1:1000", "NCE:28", "Ct:38.5"] {
             assert!(!is_found(remark), "{remark}");
         }

@@ -238,8 +238,12 @@ impl Said {
     fn objection(&self, field: Field) -> Option<String> {
         let is_healthy = |name: &String| {
             let mut words = name.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
-            name.contains(char::is_alphabetic)
-                && words.all(|word| HEALTHY.split(' ').any(|it| it == word))
+            let is_a_controls = name.contains(char::is_alphabetic)
+                && words.all(|word| HEALTHY.split(' ').any(|it| it == word));
+            let known = |text| context::name_of(field, text);
+            let accessions = self.values[name].1.iter().map(String::as_str);
+            let mut spellings = name.split(['(', ')']).chain(accessions);
+            is_a_controls || known(name).or_else(|| spellings.find_map(known)) == Some("normal")
         };
         let partly = match field {
             _ if self.is_withheld && !self.values.is_empty() => {
@@ -327,6 +331,9 @@ fn values_in(
     let mut values = Vec::new();
     let cells =
         Vec::from_iter(columns.iter().map(|(place, column)| (cell_at(row, *place), column)));
+    if cells.iter().any(|(cell, _)| hides_a_name(cell)) {
+        return Err("a cell has several names, and not each is written as \";NT=name\"".into());
+    }
     let terms =
         cells.iter().flat_map(|(cell, column)| terms_in(cell).into_iter().map(|it| (it, *column)));
     for ((name, accession), column) in terms {
@@ -371,6 +378,9 @@ fn after_day_and_time(text: &str) -> &str {
         return text;
     };
     let rest = day.trim_start_matches(is_digit);
+    if day.len() - rest.len() > 2 {
+        return text;
+    }
     let spaced =
         rest.strip_prefix(' ').filter(|it| it.trim_start_matches(is_digit).starts_with(':'));
     let Some(time) = rest.strip_prefix('t').or(spaced).filter(|it| it.starts_with(is_digit)) else {
@@ -400,6 +410,16 @@ fn terms_in(cell: &str) -> Vec<Term<'_>> {
         (&[name], &[accession, ..]) if accession != name => vec![(name, Some(accession))],
         ([], names) | (names, _) => names.iter().map(|&name| (name, None)).collect(),
     }
+}
+
+/// Whether [`terms_in`] would miss a name, as in `flu;NT=normal` or `NT=normal;AC=PATO:1|NT=flu`.
+fn hides_a_name(cell: &str) -> bool {
+    let has_a_name = |text: &str| text.to_ascii_uppercase().contains("NT=");
+    let is_hidden = |part: &str| match part.split_once('=') {
+        Some((_, value)) => has_a_name(value),
+        None => !NO_VALUES.contains(&&*fold(part)) && context::term_from(part).is_none(),
+    };
+    has_a_name(cell) && cell.split(';').any(is_hidden)
 }
 
 fn context_from(values: &Values) -> ListedContext {
@@ -649,6 +669,7 @@ mod tests {
         {
             assert_eq!(month(&format!("2026-01-15{end}")), "", "{end}");
         }
+        assert_eq!(month("2020-03-2021"), "");
         for time in ["", "T20:30:00+0100", "T20:30-05:00", "T20:30:00.5Z", " 8:30 PM", " 20:30 CET"]
         {
             assert_eq!(month(&format!("2026-01-15{time}")), "2026-01", "{time}");
@@ -664,6 +685,10 @@ mod tests {
             ("HC", true),
             ("Ctrl_2", true),
             ("healthy (HC)", true),
+            ("AC=PATO:0000461", true),
+            ("normal (PATO:0000461)", true),
+            ("NT=unaffected;AC=PATO:0000461", true),
+            ("NT=COVID-19;AC=PATO:0000461", false),
             ("HIV", false),
             ("TB", false),
             ("COVID-19", false),
@@ -761,6 +786,10 @@ mod tests {
             ("NT=normal;NT=flu", Some("flu | normal")),
             ("NT=normal;AC=PATO:0000461;NT=Nipah;AC=EFO:1", Some("Nipah | normal")),
             ("NT=normal;NT=anonymized", None),
+            ("NT=normal;AC=PATO:0000461|NT=flu;AC=EFO:1", None),
+            ("NT=normal;AC=PATO:0000461, NT=flu", None),
+            ("flu;NT=normal", None),
+            ("NT=normal; PATO:0000461; ", Some("normal")),
         ] {
             let listed = read(&[header, &format!("{cell} / a.raw")]).unwrap().context_of_all();
             assert_eq!(listed.context.get(Field::Disease), wanted, "{cell}");

@@ -42,7 +42,8 @@ def _texts(field: str, values: object) -> list[str]:
     for value in listed:
         if field != "collected" and (isinstance(value, bool) or not isinstance(value, (str, Integral))):
             raise TypeError(f"where takes texts, and has {value!r} for {field}; to search for any {field}, leave the field out")
-    return list(map(str, listed))
+    # `str` gives the name of an enum's member, and not the text that it is.
+    return [str.__str__(value) if isinstance(value, str) else str(value) for value in listed]
 
 
 def text_of(where: Where) -> str:

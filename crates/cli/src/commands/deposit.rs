@@ -63,7 +63,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         "--replace=NUMBER takes one FILE"
     );
     let answer = Answer { new, beside: beside.clone(), replace };
-    arguments.selection.context.read()?;
+    let context = arguments.selection.context.read()?;
     let (runtime, lab) = arguments.lab.connect()?;
     let seen = replace.map(|it| runtime.block_on(removals_so_far(&lab, it)));
     let (mut saved, mut failed) = (Vec::new(), Vec::new());
@@ -85,6 +85,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         match runtime.block_on(sending) {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));
+                context.warn_if_still_synthetic(file, &receipt);
                 let mut described = json!(receipt);
                 described["file"] = json!(name);
                 saved.push(described);

@@ -1,9 +1,9 @@
 //! The flags that give a deposit its context.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use api::ContextFields;
+use api::{ContextFields, DepositReceipt};
 use client::printable;
 use context::{DepositContext, Field};
 use formats::{ListedContext, Sdrf};
@@ -117,29 +117,57 @@ impl ContextSource<'_> {
         Ok(fields)
     }
 
-    /// The new context, and the fields for which the SDRF file has a column but no value.
-    fn changes(
-        &self,
-        path: &str,
-        earlier: &DepositContext,
-    ) -> anyhow::Result<(DepositContext, Vec<Field>)> {
-        let name = path.rsplit(std::path::is_separator).next().unwrap_or(path);
-        let ListedContext { context: listed, mut unset, denies_synthetic } = match &self.sdrf {
+    /// An upload cannot say that a replacement inherits every origin but one.
+    pub fn warn_if_still_synthetic(&self, file: &Path, saved: &DepositReceipt) {
+        let is_synthetic = |origin: &String| origin.to_ascii_lowercase().contains("synthetic");
+        let path = std::path::absolute(file).unwrap_or_default();
+        if saved.context.get(Field::Origin.name()).is_some_and(is_synthetic)
+            && self.flags.origin.is_none()
+            && self.listed(&path.to_string_lossy()).is_ok_and(|it| it.denies_synthetic)
+        {
+            warn(format!(
+                "warning: deposit {} still has the origin \"synthetic\", which the SDRF file does \
+                 not give. To remove it, run `spectramesh lab context` with that --sdrf",
+                saved.deposit
+            ));
+        }
+    }
+
+    fn listed(&self, path: &str) -> anyhow::Result<ListedContext> {
+        Ok(match &self.sdrf {
             None => Default::default(),
             Some(sdrf) if self.flags.whole_sdrf => sdrf.context_of_all(),
             Some(sdrf) => sdrf.context_of(path).with_context(|| {
                 format!(
                     "the SDRF file has no row whose comment[data file] is named like {}. Add one, or \
                      pass --whole-sdrf if it was made of all the listed runs",
-                    printable(name)
+                    printable(name_in(path))
                 )
             })?.map_err(|why| anyhow::anyhow!("{}", printable(&why)))?,
-        };
+        })
+    }
+
+    /// The new context, and the fields for which the SDRF file has a column but no value.
+    fn changes(
+        &self,
+        path: &str,
+        earlier: &DepositContext,
+    ) -> anyhow::Result<(DepositContext, Vec<Field>)> {
+        let name = name_in(path);
+        let ListedContext { context: listed, mut unset, denies_synthetic } = self.listed(path)?;
         // That column says nothing against any other origin.
-        let is_denied = |origin: &str| origin.to_ascii_lowercase().contains("synthetic");
-        if denies_synthetic && earlier.get(Field::Origin).is_none_or(is_denied) {
-            unset.push((Field::Origin, None));
+        let origins = earlier.get(Field::Origin).into_iter().flat_map(|it| it.split('|'));
+        let (denied, others): (Vec<_>, Vec<_>) = origins
+            .map(str::trim)
+            .partition(|it| denies_synthetic && it.eq_ignore_ascii_case("synthetic"));
+        let is_denied = !denied.is_empty() && self.flags.origin.is_none();
+        if is_denied {
+            warn(printable(&format!(
+                "warning: {name} loses its origin \"synthetic\", since the SDRF file's column does \
+                 not give it. To keep it, give it with --origin"
+            )));
         }
+        let others = others.join(" | ");
         unset.retain(|(field, _)| self.flags.values().all(|(given, _)| given != *field));
         for (field, reason) in &unset {
             if let Some(reason) = reason {
@@ -156,9 +184,14 @@ impl ContextSource<'_> {
             }
         }
         let removals = unset.iter().map(|(field, _)| (*field, ""));
+        let removals = removals.chain(is_denied.then_some((Field::Origin, &*others)));
         let context = earlier.with(removals.chain(listed.iter()).chain(self.flags.values()))?;
         Ok((context, unset.into_iter().map(|(field, _)| field).collect()))
     }
+}
+
+fn name_in(path: &str) -> &str {
+    path.rsplit(std::path::is_separator).next().unwrap_or(path)
 }
 
 #[cfg(test)]
@@ -189,11 +222,15 @@ mod tests {
     #[test]
     fn a_run_that_is_not_synthetic_loses_that_origin_and_no_other() {
         with_sheet([("disease", ""), ("synthetic peptide", "not synthetic")], |source| {
-            for (origin, is_kept) in [("Synthetic", false), ("clinical", true)] {
+            for (origin, kept) in [
+                ("Synthetic", None),
+                ("clinical", Some("clinical")),
+                ("clinical | synthetic|cultured", Some("clinical | cultured")),
+            ] {
                 let earlier = DepositContext::default().with([(Field::Origin, origin)]).unwrap();
-                assert_eq!(source.apply("a.mgf", &earlier).unwrap() == earlier, is_kept);
+                assert_eq!(source.apply("a.mgf", &earlier).unwrap().get(Field::Origin), kept);
             }
-            assert_eq!(source.of_upload("a.mgf").unwrap()["origin"], "");
+            assert!(!source.of_upload("a.mgf").unwrap().contains_key("origin"));
         });
     }
 }

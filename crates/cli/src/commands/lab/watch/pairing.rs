@@ -56,7 +56,8 @@ pub fn plan(
 ) -> Vec<Step> {
     let mut runs = runs_without_tables(files);
     let latin_1_names = latin_1_names(&runs);
-    let mut plan = Plan { files, is_prefiltered, steps: Vec::new() };
+    let awaited_table = is_prefiltered.then(|| awaited_table(files)).flatten();
+    let mut plan = Plan { files, is_prefiltered, awaited_table, steps: Vec::new() };
     for (path, file) in files {
         match &file.content {
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
@@ -112,6 +113,15 @@ fn runs_without_tables(files: &BTreeMap<PathBuf, File>) -> BTreeMap<String, Run<
     runs
 }
 
+/// A table that has not been read and is named after no run, such as `psm.tsv`, may be of any.
+fn awaited_table(files: &BTreeMap<PathBuf, File>) -> Option<&Path> {
+    let spectra = files.keys().filter(|path| is_named_like_spectra(path));
+    let runs = spectra.map(|path| (run_of(path), Run::default())).collect();
+    let is_unread = |it: &File| matches!(it.content, Content::Unsettled | Content::Unreadable(_));
+    let mut unread = files.iter().filter(|(_, file)| is_unread(file)).map(|(path, _)| &**path);
+    unread.find(|path| is_named_like_a_table(path) && run_in_name(path, &runs).is_none())
+}
+
 #[derive(Default)]
 struct Run<'a> {
     spectra: Vec<(&'a Path, Format)>,
@@ -122,19 +132,26 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Why none of its files can be chosen.
-    fn obstacle(&self, is_prefiltered: bool, used_table: Option<&Path>) -> Option<String> {
+    fn obstacle(&self, plan: &Plan<'_>, used_table: Option<&Path>) -> Option<String> {
         if let Some(other) = self.unreadable {
             return Some(format!(
                 "its run waits until {} can be read, or is removed",
                 other.display()
             ));
         }
-        if !is_prefiltered || self.tables.iter().any(|&(path, _)| Some(path) == used_table) {
+        if !plan.is_prefiltered || self.tables.iter().any(|&(path, _)| Some(path) == used_table) {
             return None;
         }
         // Without a cut, the longer table may be the engine's raw output, or the shorter a summary.
-        let (&(one, first), others) = self.tables.split_first()?;
-        let (other, second) = others.iter().find(|(_, it)| it.passing != first.passing)?;
+        let mut tables = self.tables.iter().filter(|(_, it)| it.passing > 0);
+        let (one, first) = tables.next()?;
+        let Some((other, second)) = tables.find(|(_, it)| it.passing != first.passing) else {
+            return Some(format!(
+                "its run waits until {} has settled and been read, or is removed, since that may \
+                 have its accepted matches",
+                plan.awaited_table?.display()
+            ));
+        };
         Some(format!(
             "its run is held, since {} has {} matches and {} has {}, and --prefiltered does not say \
              which are the accepted ones. Leave only that table in the folder",
@@ -197,6 +214,7 @@ fn missing_runs(summary: &Summary) -> String {
 struct Plan<'a> {
     files: &'a BTreeMap<PathBuf, File>,
     is_prefiltered: bool,
+    awaited_table: Option<&'a Path>,
     steps: Vec<Step>,
 }
 
@@ -209,7 +227,7 @@ impl Plan<'_> {
     ) -> Vec<(&'a Path, String)> {
         let used_spectra = source.map(|source| &*source.spectra);
         let used_table = source.and_then(|source| source.identifications.as_deref());
-        if let Some(reason) = run.obstacle(self.is_prefiltered, used_table) {
+        if let Some(reason) = run.obstacle(self, used_table) {
             run.spectra.iter().for_each(|&(path, _)| self.leave(path, reason.clone()));
             return run.tables.iter().map(|&(path, _)| (path, reason.clone())).collect();
         }
@@ -411,7 +429,30 @@ mod tests {
         };
         let sources = HashMap::from([("x".to_owned(), source)]);
         assert_eq!(plan_with(None, &files, &sources), ["leave x.txt", "x.mzML + x.tsv"]);
-        files[2].1 = PLAIN;
-        assert_eq!(plan_with(None, &files, &none), ["leave x.txt", "x.mzML + x.tsv"]);
+        for harmless in [PLAIN, "scan\tpeptide\tq\tprotein\n7\tKPEP\t0\trev_P\n"] {
+            files[2].1 = harmless;
+            assert_eq!(plan_with(None, &files, &none), ["leave x.txt", "x.mzML + x.tsv"]);
+        }
+    }
+
+    #[test]
+    fn without_a_cut_a_run_waits_for_a_table_that_may_be_its_own() {
+        for (late, is_prefiltered, waits) in
+            [("psm.tsv", true, true), ("psm.tsv", false, false), ("y.tsv", true, false)]
+        {
+            let (place, start) = (tempfile::tempdir().unwrap(), Instant::now());
+            let mut folder = Folder::new(Duration::from_secs(10), None);
+            let mut deposits_at = |second, files: &[(&str, &str)]| {
+                for (name, text) in files {
+                    std::fs::write(place.path().join(name), text).unwrap();
+                }
+                folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
+                let steps = plan(&folder.files, &HashMap::new(), is_prefiltered);
+                steps.iter().any(|step| matches!(step, Step::Deposit(_)))
+            };
+            deposits_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
+            assert_eq!(deposits_at(10, &[(late, PLAIN), ("y.mzML", MZML)]), !waits, "{late}");
+            assert!(deposits_at(20, &[]));
+        }
     }
 }
