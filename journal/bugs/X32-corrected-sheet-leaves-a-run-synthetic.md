@@ -20,4 +20,4 @@ If no row of that column says `synthetic`, an earlier origin `synthetic` is remo
 
 ## Cost
 
-A replacement whose sheet gives no value at all inherits any origin, with a warning if that is `synthetic`.
+A replacement whose sheet gives no value at all inherits any origin, with a warning if that is `synthetic`. That is open as [X47](X47-replacement-stays-synthetic-against-its-sheet.md).

@@ -20,4 +20,4 @@ A correction removes only the alternative `synthetic`. An upload says nothing of
 
 ## Cost
 
-That undoes a part of X32's fix. A replacement whose sheet gives no value at all inherits `synthetic` too, since an upload cannot name one alternative. The command warns of that, and `lab context --sdrf` removes it.
+That undoes a part of X32's fix. A replacement whose sheet gives no value at all inherits `synthetic` too, since an upload cannot name one alternative. The command warns of that, and `lab context --sdrf` removes it. That is open as [X47](X47-replacement-stays-synthetic-against-its-sheet.md).

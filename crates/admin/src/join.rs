@@ -111,7 +111,14 @@ fn own_identity(
         || read_text(&files.authority)? == invitation.guest.authority;
     let is_same_lab = found.lab.as_ref().is_some_and(|(_, name)| *name == invitation.lab);
     let (place, node, invited) = (place.display(), &found.name, &guest.identity().name);
-    ensure!(is_same_mesh && is_same_lab, "{place} belongs to another node; choose a new --dir");
+    ensure!(is_same_lab, "{place} belongs to another node; choose a new --dir");
+    ensure!(
+        is_same_mesh,
+        "{} differs from this invitation's authority, so it is damaged or of another mesh. If it is \
+         damaged, replace it with that file of any other node of this mesh, and keep the rest of the \
+         folder. Nothing was sent to the registrar.",
+        files.authority.display()
+    );
     ensure!(
         node == invited,
         "{place} belongs to the node {node}, but this invitation is for {invited}; ask for one with \

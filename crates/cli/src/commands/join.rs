@@ -66,6 +66,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let joined = runtime.block_on(admin::join(invitation, placement))?;
     drop(runtime);
 
+    // This comes before anything that can fail, since a repeated command does not learn it again.
+    if let Some(nodes) = &joined.unconfirmed {
+        let who = match nodes.is_empty() {
+            true => "the registrar could not learn who has heard of that".to_owned(),
+            false => format!("these nodes have not confirmed that: {}", listed(nodes)),
+        };
+        eprintln!(
+            "warning: this node has joined, and its earlier key is revoked, but {who}. A machine that \
+             still runs with that key may go on answering for {name}, with its old deposits and \
+             policy. Stop it, or have the administrator run `spectramesh admin check-removals` until \
+             that succeeds."
+        );
+    }
     let path = joined.config.display();
     match &joined.outcome {
         JoinOutcome::New(token) => {
@@ -109,18 +122,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
              its certificate has been revoked since, ask for a new invitation. If its curators' token \
              is lost, `spectramesh token` makes another."
         ),
-    }
-    if let Some(nodes) = &joined.unconfirmed {
-        let who = match nodes.is_empty() {
-            true => "the registrar could not learn who has heard of that".to_owned(),
-            false => format!("these nodes have not confirmed that: {}", listed(nodes)),
-        };
-        eprintln!(
-            "warning: this node has joined, and its earlier key is revoked, but {who}. A machine that \
-             still runs with that key may go on answering for {name}, with its old deposits and \
-             policy. Stop it, or have the administrator run `spectramesh admin check-removals` until \
-             that succeeds."
-        );
     }
     if !arguments.no_start {
         arguments.logging.start();

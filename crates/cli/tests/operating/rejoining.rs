@@ -108,3 +108,34 @@ async fn join_names_a_gateway_that_has_not_heard_of_the_replaced_key() {
     assert!(fs::read_to_string(operator.path("new/node.pem")).unwrap().starts_with("-----BEGIN"));
     assert!(operator.path("new/node.toml").exists());
 }
+
+#[tokio::test]
+async fn join_warns_of_a_silent_gateway_even_if_it_cannot_save_the_token() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    let invite = format!("admin invite hill --registrar {address} --leaf leaf.invalid:1");
+    operator.run("admin certify gateway silent --out silent");
+    operator.run(&invite);
+    operator.run(&format!("{JOIN} token"));
+    operator.run(&format!("{invite} --replace"));
+    let told = operator.fail("join hill.invitation --no-start --dir new --token-file token");
+    assert!(told.contains("another --token-file") && told.contains("silent"), "{told}");
+}
+
+#[tokio::test]
+async fn join_names_a_damaged_authority_and_goes_on_once_that_is_mended() {
+    let (operator, address) = (Operator::of_labs(1).await, free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    let invite = format!("admin invite hill --registrar {address} --leaf leaf.invalid:1");
+    operator.run(&invite);
+    operator.run(&format!("{JOIN} token"));
+    operator.run(&format!("{invite} --replace"));
+    fs::remove_file(operator.path("hill/node.toml")).unwrap();
+    let authority = operator.path("hill/authority.pem");
+    let whole = fs::read(&authority).unwrap();
+    fs::write(&authority, "").unwrap();
+    let told = operator.fail(&format!("{JOIN} new.token"));
+    assert!(told.contains("hill/authority.pem") && !told.contains("new --dir"), "{told}");
+    fs::write(&authority, whole).unwrap();
+    operator.run(&format!("{JOIN} new.token"));
+}
