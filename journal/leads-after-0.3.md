@@ -125,3 +125,7 @@ None of these has been tried.
 - Nobody has tried [P70](bugs/P70-replaced-machine-is-covered-across-a-cut.md) in a lab of two nodes, or after taking a cut-off node out of `peers`.
 - Seen once: a mesh that was founded by 0.4 but ran on 0.3.0 jumped to level 16 when its replicas were upgraded and emptied.
 - Seen once: with a directory on empty disks, `status` said `no_directory` for a well lab while its replaced machine ran.
+
+## From the last tester of corrections
+
+- Seen once in 173 races: two corrections that named the same context version both got 200.

@@ -56,6 +56,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
 | U90 | [A node of 0.3.0 that is set up later revives a run that was withdrawn at level 16](U90-late-old-node-revives-a-withdrawn-run.md) |
+| U91 | [A merged MGF and its runs are not always told apart, or known as one](U91-runs-of-a-merged-file-count-as-one.md) |
+| U96 | [A withdrawn wrong reading comes back once it has been corrected](U96-corrected-reading-comes-back.md) |
+| U97 | [A much stricter table doubles a live run](U97-stricter-table-doubles-a-run.md) |
+| U115 | [A stretch of a large live run is saved again unasked](U115-stretch-of-a-large-run-is-doubled.md) |
+| U116 | [Two commands that send one run at once, with different tables, double it](U116-two-tables-at-once-double-a-run.md) |
 | U92 | [After a restore, `withdraw DIGEST N --yes` of 0.3.0 still erases another deposit](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) |
 | U93 | [A second restart, before level 16 is given back, leaves numbers unguarded](U93-second-restart-leaves-numbers-unguarded.md) |
 | U94 | [The command of 0.3.0 revives a run that was recorded with its origin](U94-old-command-revives-a-run-with-an-origin.md) |
@@ -123,10 +128,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | U40 | [Another flag publishes the very file that was withdrawn](U40-flag-revives-a-withdrawn-file.md) |
-| U91 | [The runs of a merged MGF were taken for one run](U91-runs-of-a-merged-file-count-as-one.md) |
 | U95 | [A failed deposit was doubled if it was repeated with a grown table](U95-failed-deposit-is-doubled-by-a-grown-table.md) |
-| U96 | [A withdrawn wrong reading came back once it had been corrected](U96-corrected-reading-comes-back.md) |
-| U97 | [A much stricter table doubled a live run](U97-stricter-table-doubles-a-run.md) |
+| U110 | [After one run of a merged file was corrected, the next was told to replace it](U110-corrected-run-takes-its-neighbour.md) |
+| U111 | [A weak run of a merged file was told to replace another](U111-weak-run-is-taken-for-its-neighbour.md) |
+| U112 | [A withdrawn run of a merged file came back if `--run` was spelt otherwise](U112-spelling-of-a-run-revives-it.md) |
+| U113 | [A file of one run passed for merged, and came back with `--run`](U113-single-run-passes-for-merged.md) |
+| U114 | [The correction of one run of a merged file was told to replace another](U114-correction-is-sent-to-another-run.md) |
 | U75 | [After a step back to 0.3.0, the same command revived a withdrawn run](U75-step-back-revives-a-withdrawn-run.md) |
 | U42 | [A resumed `identify` is complete and even, though it lacks a deposit and a lab](U42-resumed-run-is-complete-without-a-deposit.md) |
 | U43 | [A repeated `identify --require-complete` throws away the matches that it had](U43-repeated-identify-swaps-a-labs-matches-away.md) |

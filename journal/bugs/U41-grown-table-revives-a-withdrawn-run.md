@@ -13,7 +13,7 @@ A run was known by the digest of its file and the whole table, or by its exact e
 ## Fix
 
 The command sends the digest of the run's own file. From level 16, the record keeps eight bytes of it, in the second half of `converted`. That outlasts a withdrawal and a lost disk, and needs no further write.
-Another reading of a withdrawn or retired deposit's file is refused, unless it has `--replace=NUMBER`. For a live deposit of that file, the command is asked if half of the smaller of the two is in the other, or if the node lacks that deposit.
+Another reading of a withdrawn or retired deposit's file is refused, unless it has `--replace=NUMBER`. For a live deposit of that file, the command is asked if the upload has half of its sampled peptides, or if the node lacks that deposit.
 
 ## What failed
 

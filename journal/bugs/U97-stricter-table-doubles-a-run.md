@@ -1,23 +1,20 @@
-# U97: A much stricter table doubled a live run
+# U97: A much stricter table doubles a live run
 
-An independent tester of the fix of [U41](U41-grown-table-revives-a-withdrawn-run.md) found it. It was a gap in that fix.
+An independent tester of the fix of [U41](U41-grown-table-revives-a-withdrawn-run.md) found it. It is a gap in that fix.
 
-## How it showed
+## How it shows
 
-A run with 40 matches was live. A table with 15 of them was saved with no question, although each entry was a duplicate.
+A run with 40 matches is live. A table with 15 of them is saved with no question, although each entry is a duplicate.
 
 ## Cause
 
-The lab measured only which share of the deposit the upload has.
+The lab measures only which share of the deposit the upload has (`lab/curators/whole_copies.rs`).
 
-## Fix
+## What failed
 
-It asks if half of the smaller of the two is in the other (`lab/curators/whole_copies.rs`). That is estimated from the deposit's sampled peptides and from both counts.
-
-## Cost
-
-More readings of one file are asked about. The estimate is rough for a very small part of a large deposit.
+We had the lab ask if half of the peptides of the smaller of the two were in the other. A weak run of a merged file was then told to replace another, which erases it ([U111](U111-weak-run-is-taken-for-its-neighbour.md)). So we undid that.
+It also missed a stretch of a large run ([U115](U115-stretch-of-a-large-run-is-doubled.md)). A fix should require a shared spectrum among the upload's own entries. That has not been tried.
 
 ## Tests
 
-`a_much_stricter_table_does_not_double_a_run`, and the probe `stricter_table_doubles_a_run`.
+The probe `stricter_table_doubles_a_run` is expected to fail, and its control to pass.

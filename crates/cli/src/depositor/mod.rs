@@ -5,6 +5,7 @@ mod library;
 mod sources;
 mod table_flags;
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
@@ -195,23 +196,19 @@ impl Selection {
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten = Rewritten::to(&file, self.skip_invalid);
-        let library = match table {
-            Some(table) => self.join(spectra, name, table, &mut rewritten).map(|()| None)?,
+        let (library, identified) = match table {
+            Some(table) => (None, self.join(spectra, name, table, &mut rewritten)?),
             None => {
                 let library =
                     Library { file: spectra.file.try_clone()?, rules: self.fixed.rules() };
                 library.convert(Readers::Current, name, &mut rewritten)?;
-                Some(library)
+                (Some(library), HashSet::new())
             }
         };
         let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
-        let origin = match &self.table.run {
-            Some(run) if table.is_some() => {
-                sources::origin_of_run(run, (spectra.rewound()?, inputs[0]), name)?
-            }
-            _ => inputs[0],
-        };
+        let (origin, marks) =
+            sources::origin_and_marks((spectra.rewound()?, inputs[0]), name, &identified)?;
         Ok(Prepared {
             file,
             name: name.to_owned(),
@@ -219,7 +216,7 @@ impl Selection {
             sources: Some(sources.to_string()),
             converted_from: Some(origin.to_string()),
             library,
-            marks: sources::marks(spectra.rewound()?, name)?,
+            marks,
             only_new: false,
             seen: None,
             measured_at: None,
@@ -229,21 +226,27 @@ impl Selection {
         })
     }
 
-    /// Writes the run's identified spectra.
+    /// Writes the run's identified spectra, and returns their places in its file.
     fn join(
         &self,
         run: &Input<'_>,
         name: &str,
         table: &Input<'_>,
         out: &mut Rewritten<'_>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<HashSet<u32>> {
         let (max_q, table_name) = (self.max_q()?, table.path.to_string_lossy());
         let passing =
             Identifications::read_with(table.rewound()?, &table_name, self.table_rules()?)?;
         let summary = passing.summary().clone();
         let path = std::path::absolute(run.path)?;
         let mut items = passing.annotate(run.rewound()?, path)?;
-        items.try_for_each(|item| out.add(item))?;
+        let mut written = HashSet::new();
+        for item in &mut items {
+            if let Ok(LibraryItem::Entry(entry)) = &item {
+                written.insert(entry.index);
+            }
+            out.add(item)?;
+        }
         out.warn_of(items.warnings());
         out.warn_of(&items.left_out.listed);
         items.check_table_is_of_run()?;
@@ -273,7 +276,7 @@ impl Selection {
                 summary.confidence
             )
         }));
-        Ok(())
+        Ok(written)
     }
 }
 

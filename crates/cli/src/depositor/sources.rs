@@ -1,5 +1,6 @@
 //! What a converted run is known by, so that a corrected reader makes no second deposit of it.
 
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::str::FromStr;
 
@@ -37,38 +38,34 @@ pub fn digest(files: &[blake3::Hash], choices: &[String]) -> blake3::Hash {
     sources.finalize()
 }
 
-/// What stands for one `run` of the file with this digest. That is the whole file, unless its titles
-/// name several runs. Labs keep this for good too.
-pub fn origin_of_run(
-    run: &str,
+/// The origin of the spectra that are `written`, by their places in the file with this digest, and
+/// the marks of all the spectra of that origin, since another search or an earlier release may have
+/// deposited those that are left out now.
+///
+/// The origin is the whole file, unless the titles of those spectra all name one run, and the file
+/// has another. Labs keep origins for good too.
+pub fn origin_and_marks(
     (file, digest): (impl io::Read + Send, blake3::Hash),
     name: &str,
-) -> anyhow::Result<blake3::Hash> {
-    let mut first = None;
+    written: &HashSet<u32>,
+) -> anyhow::Result<(blake3::Hash, Vec<u64>)> {
+    let (mut marks, mut written_runs) = (BTreeMap::<_, Vec<u64>>::new(), BTreeSet::new());
     for entry in formats::read_queries(file, name)? {
-        let title = match entry {
-            Ok(entry) => entry.id,
+        let entry = match entry {
+            Ok(entry) => entry,
             Err(problem) if problem.of_disk => anyhow::bail!(problem),
             Err(_) => continue,
         };
-        let Some(own) = formats::run_in(&title) else { continue };
-        if first.get_or_insert_with(|| own.to_owned()) != own {
-            return Ok(self::digest(&[digest], &[format!("origin={}", formats::run_path(run))]));
-        }
+        let run = formats::run_in(&entry.id).map(formats::run_path);
+        written_runs.extend(written.contains(&entry.index).then(|| run.clone()));
+        marks.entry(run).or_default().extend(formats::marks::both(&entry.spectrum));
     }
-    Ok(digest)
-}
-
-/// Of every spectrum in the file, since another search or an earlier release may have deposited
-/// those that are left out now.
-pub fn marks(file: impl io::Read + Send, name: &str) -> anyhow::Result<Vec<u64>> {
-    let mut marks = Vec::new();
-    for entry in formats::read_queries(file, name)? {
-        match entry {
-            Ok(entry) => marks.extend(formats::marks::both(&entry.spectrum)),
-            Err(problem) if problem.of_disk => anyhow::bail!(problem),
-            Err(_) => {}
+    let is_merged = marks.keys().flatten().count() > 1;
+    Ok(match Vec::from_iter(written_runs).as_slice() {
+        [own @ Some(run)] if is_merged => {
+            let origin = self::digest(&[digest], &[format!("origin={run}")]);
+            (origin, marks.remove(own).unwrap_or_default())
         }
-    }
-    Ok(marks)
+        _ => (digest, marks.into_values().flatten().collect()),
+    })
 }

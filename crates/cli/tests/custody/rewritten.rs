@@ -554,29 +554,76 @@ fn keep_rows(folder: &TempDir, rows: std::ops::Range<usize>) {
 }
 
 #[tokio::test]
-async fn a_much_stricter_table_does_not_double_a_run() {
+async fn another_part_of_a_file_is_not_taken_for_a_corrected_one() {
     let (lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
     let curator = lab.curator(LAB);
-    for (rows, words) in
-        [(0..40, "as deposit 1,"), (0..10, "add --beside 1"), (38..52, "as deposit 2,")]
-    {
+    for (rows, flags, words) in [
+        (0..20, "", "as deposit 1,"),
+        (0..21, "--replace=1", "as deposit 2,"),
+        (30..52, "", "as deposit 3,"),
+    ] {
         keep_rows(&folder, rows);
+        says(&deposit(&curator, &folder, 1, flags).await, words);
+    }
+    assert_eq!(live(&curator).await, [2, 3]);
+}
+
+#[tokio::test]
+async fn a_small_part_of_a_file_is_not_taken_for_another_by_its_peptides() {
+    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[]));
+    let (curator, all, mut merged) = (lab.curator(LAB), entries(1), Vec::new());
+    let mut rows = Vec::new();
+    for (at, entry) in all[..40].iter().chain(&all[..6]).chain(&all[40..44]).enumerate() {
+        formats::mgf::write_query(&mut merged, &format!("spectrum{at}"), &entry.spectrum).unwrap();
+        rows.push(format!("spectrum{at}\t{}\n", entry.peptide));
+    }
+    fs::write(folder.path().join("1.mgf"), merged).unwrap();
+    for (rows, words) in [(&rows[..40], "as deposit 1,"), (&rows[40..], "as deposit 2,")] {
+        let table = format!("title\tpeptide\n{}", rows.concat());
+        fs::write(folder.path().join("1.tsv"), table).unwrap();
         says(&deposit(&curator, &folder, 1, "").await, words);
     }
 }
 
+/// Writes the run's spectra with these titles, and a table with these of its matches.
+fn write_titled(folder: &TempDir, title: fn(usize) -> String, rows: std::ops::Range<usize>) {
+    let (all, mut file) = (entries(1), Vec::new());
+    for (at, entry) in all.iter().enumerate() {
+        formats::mgf::write_query(&mut file, &title(at), &entry.spectrum).unwrap();
+    }
+    fs::write(folder.path().join("1.mgf"), file).unwrap();
+    let rows = rows.map(|at| format!("plate1/x\t{}\t{}\n", title(at), all[at].peptide));
+    let table = format!("run\ttitle\tpeptide\n{}", String::from_iter(rows));
+    fs::write(folder.path().join("1.tsv"), table).unwrap();
+}
+
 #[tokio::test]
-async fn a_withdrawn_reading_does_not_come_back_unasked_beside_its_correction() {
-    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[1]));
+async fn the_titles_of_the_written_spectra_say_which_run_is_sent() {
+    let merged: fn(usize) -> String =
+        |at| format!("{}.{at}.{at}.2", ["y", "x"][usize::from(at < 25)]);
+    let single: fn(usize) -> String = |at| format!("Spectrum {at} scan={at}");
+    for title in [merged, single] {
+        let (lab, folder) = (Lab::of_nodes(1).await, runs(&[]));
+        let curator = lab.curator(LAB);
+        write_titled(&folder, title, 1..20);
+        says(&deposit(&curator, &folder, 1, "--run x").await, "as deposit 1,");
+        curator.client().withdraw(1, None).await.unwrap();
+        write_titled(&folder, title, 1..21);
+        for flags in ["", "--run plate1/x.raw"] {
+            says(&deposit(&curator, &folder, 1, flags).await, "add --replace=1");
+        }
+    }
+    let (lab, folder) = (Lab::of_nodes(1).await, runs(&[]));
     let curator = lab.curator(LAB);
-    keep_rows(&folder, 0..20);
-    says(&deposit(&curator, &folder, 1, "").await, "as deposit 1,");
-    curator.client().withdraw(1, None).await.unwrap();
-    keep_rows(&folder, 30..50);
-    says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 2,");
-    keep_rows(&folder, 0..21);
-    says(&deposit(&curator, &folder, 1, "").await, "add --beside 2");
-    says(&deposit(&curator, &folder, 1, "--beside 2").await, "as deposit 3,");
+    for (rows, flags, words) in [
+        (1..20, "", "as deposit 1,"),
+        (25..50, "", "as deposit 2,"),
+        (1..21, "--replace=1", "as deposit 3,"),
+    ] {
+        write_titled(&folder, merged, rows);
+        says(&deposit(&curator, &folder, 1, flags).await, words);
+    }
+    assert_eq!(live(&curator).await, [2, 3]);
 }
 
 #[tokio::test]

@@ -30,7 +30,8 @@ pub struct DepositRequest {
     pub converted_from: Option<Digest>,
     /// Whether the record may have that.
     pub may_record_origin: bool,
-    /// Of all the spectra in those files: [`formats::marks`], as little-endian numbers.
+    /// Of all the spectra in those files, or in one run of a merged file:
+    /// [`formats::marks`], as little-endian numbers.
     pub marks: Option<TempFile>,
     /// It is compared with every deposit, and not only with those that have no sources.
     pub only_new: bool,

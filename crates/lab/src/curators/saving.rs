@@ -198,7 +198,7 @@ async fn try_to_stage(
             &mut comparison,
             &request,
             originals,
-            (&found.same_file.live, &found.same_file.heirs),
+            &found.same_file.live,
             (disk, &own.samples),
         )?;
         staging::stage(disk, &request, &found, &Comparison { has_unseen_removal, ..comparison })

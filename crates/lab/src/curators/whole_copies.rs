@@ -12,15 +12,16 @@ use super::samples::{Sample, Samples, wholly_repeated_by};
 use crate::machine::{Candidate, Comparison, ToCompare};
 use crate::storage::Storage;
 
+/// The largest share of a deposit's sampled peptides that a copy from the same file may lack.
+const MOST_LACKED: f64 = 0.5;
+
 /// Adds each deposit that is searched, and has as many entries as the upload, its spectra, and no
-/// sampled peptide that the upload lacks. For those `of_same_file`, it suffices that they
-/// [overlap](overlaps). The `heirs` of its removed readings are always added, since nothing is left
-/// of those to compare.
+/// sampled peptide that the upload lacks. For those `of_same_file`, half of the peptides suffice.
 pub fn add_to(
     comparison: &mut Comparison,
     request: &DepositRequest,
     ToCompare { recorded: mut deposits, unnumbered, .. }: ToCompare,
-    (of_same_file, heirs): (&[u32], &[u32]),
+    of_same_file: &[u32],
     (disk, samples): (&Storage, &Samples),
 ) -> Result<(), DepositError> {
     let compared = HashSet::<u32>::from_iter(comparison.candidates.iter().map(Candidate::number));
@@ -37,7 +38,7 @@ pub fn add_to(
     for digest in &unnumbered {
         comparison.repeats_unnumbered |= is_copy_of_upload(request, survey.spectra, digest, disk)?;
     }
-    let is_of_same_file = |number| of_same_file.contains(&number) || heirs.contains(&number);
+    let is_of_same_file = |number| of_same_file.contains(&number);
     deposits.retain(|it| {
         it.record.reading.spectra() == survey.spectra || is_of_same_file(it.record.number)
     });
@@ -46,13 +47,11 @@ pub fn add_to(
     let repeated = wholly_repeated_by(request, &Vec::from_iter(sampled))?;
     for (place, deposit) in deposits.into_iter().enumerate() {
         let lacked = || share_lacked(request, &deposit.record.digest, disk);
-        let counts = [deposit.record.reading.spectra(), survey.spectra];
         // The digest serves also at a node that is still fetching the deposit's file.
         if deposit.record.reading.provenance.entries == Some(survey.entries) && !deposit.is_lost
             || repeated.contains(&place) && lacked()? == Some(0.0)
-            || heirs.contains(&deposit.record.number)
             || is_of_same_file(deposit.record.number)
-                && lacked()?.is_none_or(|it| overlaps(it, counts))
+                && lacked()?.is_none_or(|it| it <= MOST_LACKED)
         {
             let copy = Candidate { deposit, shares_spectra: Some(true), has_same_name: false };
             comparison.candidates.push(copy);
@@ -60,11 +59,6 @@ pub fn add_to(
     }
     comparison.candidates.sort_by_key(Candidate::number);
     Ok(())
-}
-
-/// Whether half of the smaller of the two is in the other, by the share of the deposit that is `lacked`.
-fn overlaps(lacked: f64, [deposit, upload]: [u64; 2]) -> bool {
-    (1.0 - lacked) * deposit as f64 >= 0.5 * deposit.min(upload) as f64
 }
 
 /// The upload with this `digest` has no number yet. A replacement may never get one, so nothing
@@ -84,7 +78,7 @@ fn is_copy_of_upload(
     };
     let is_of_same_file = request.origin().is_some_and(|it| provenance.was_converted_from(&it));
     let is_copy = |lacked| match is_of_same_file {
-        true => overlaps(lacked, [held, spectra]),
+        true => lacked <= MOST_LACKED,
         false => lacked == 0.0,
     };
     Ok(provenance.replaces.is_none()

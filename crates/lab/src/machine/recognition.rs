@@ -44,8 +44,6 @@ pub struct Recognised {
 #[derive(Default)]
 pub struct SameFile {
     pub live: Vec<u32>,
-    /// They are searched in place of one that was withdrawn or retired.
-    pub heirs: Vec<u32>,
     /// They were withdrawn or retired, and nothing is searched in their place.
     pub removed: Vec<RecordedDeposit>,
 }
@@ -132,7 +130,7 @@ impl LabMachine {
             }
             let mut heirs = lines.searched_instead_of(record.digest).peekable();
             found.removed.extend(heirs.peek().is_none().then(|| record.clone()));
-            found.heirs.extend(heirs.map(|it| it.number));
+            found.live.extend(heirs.map(|it| it.number));
         }
         Ok(found)
     }

@@ -1,0 +1,33 @@
+"""U111. A merged MGF has a run x of 100 matches and a weak run y of 20, each with its own table. They share 12 peptides and no spectrum. y is told that
+it has x's spectra, and the advised step erases x. With `control` each run has its own file."""
+import random
+import sys
+
+from checks.harness.curating import command
+from checks.harness.scene import staged
+from checks.harness.spectra import mgf, peptide_number
+from checks.harness.users import listed
+from checks.harness.verdict import need
+
+RUNS = {"x": range(100), "y": [*range(12), *range(200, 208)]}
+
+
+def entry(run, scan, number):
+    rng = random.Random(f"{run}{scan}")
+    noise = "".join(f"{rng.uniform(150, 1200):.3f} {rng.randint(30, 150)}\n" for _ in range(20))
+    return mgf(peptide_number(number), TITLE=f"{run}.{scan}.{scan}.2", SCANS=scan).replace("END IONS", noise + "END IONS")
+
+
+with staged("--labs", 1) as mesh:
+    def send(own, without, *flags):
+        """The table has the matches of one run, less its first so many."""
+        runs = [own] if "control" in sys.argv else RUNS
+        (file := mesh.folder / "merged.mgf").write_text("".join(entry(run, scan, it) for run in runs for scan, it in enumerate(RUNS[run], 101)))
+        rows = [f"plate1/{own}\t{own}.{scan}.{scan}.2\t{peptide_number(it)}\n" for scan, it in enumerate(RUNS[own], 101)]
+        (table := mesh.folder / f"{own}.tsv").write_text("run\ttitle\tpeptide\n" + "".join(rows[without:]))
+        return command(mesh, "deposit", file, "--identifications", table, "--prefiltered", *flags)
+
+    need("x is saved", send("x", 0))
+    send("y", 0) or send("y", 0, "--replace=1")
+    print(live := [row["spectra"] for row in listed(mesh) if not row["withdrawn"]])
+sys.exit(live != [100, 20])
