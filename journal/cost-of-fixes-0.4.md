@@ -4,7 +4,7 @@ These runs compare version 0.3.0 (124c1e1f) with 568d3f81. Each ran three times,
 No run came before them, and none was left out. [cost-of-fixes.md](cost-of-fixes.md) has the cost of earlier fixes.
 
 **No large cost showed, but these runs cannot rule out one of 14% in CPU and 40 ms in the 99th percentile.** The host was busy in two runs of the new code, and in none of the old.
-[A second sitting](#a-second-sitting-at-e03431c2), with later fixes, found slower withdrawals. [A third](#at-85bbae5b) found searches 10% slower.
+[A second sitting](#a-second-sitting-at-e03431c2), with later fixes, found slower withdrawals. [A third](#at-85bbae5b) found searches 10% slower. [A fourth](#at-8523efae) found slower large deposits and restarts too.
 
 ```sh
 cargo build --locked --profile quick -p spectramesh    # at each commit, so without link-time optimisation
@@ -164,3 +164,79 @@ The host was quiet this time, so it is an unlikely cause. The new code also sent
 The medians are 513 and 476. But the ranges overlap, the search resolves only 8%, and such short steps flatter both, so neither is a proved peak. At 450, every new run had a slightly lower share of good batches than every old one.
 
 Three runs prove little, and 30 s miss rare pauses. Withdrawals, large deposits, restarts and `identify` were not timed again.
+
+## At 8523efae
+
+These runs compare 0.3.0 (124c1e1f) with 8523efae, on a fresh and otherwise idle virtual machine of 32 cores (AMD EPYC, family 25, model 1).
+Each ran three times, by turns and with 0.3.0 first. No run came before them, and none was left out.
+
+**By the medians, the median wait rose by 50 ms (9%), a large deposit took 27 to 68% longer, and a restart of all nodes took 0.6 to 1.1 s longer.** On these, every new run was worse than every old one.
+The peak rate was 5% lower, which is within the noise. Small deposits showed no change.
+
+```sh
+cargo build --locked --profile quick -p spectramesh    # at each commit, so without link-time optimisation
+cargo run --locked --profile quick --example write_library -- 300000 1 > library.mgf    # once, at 8523efae
+
+# One run. SPECTRAMESH is exported, and names either binary. The script is always that of 8523efae.
+ulimit -n 20000
+BENCH="$SPECTRAMESH bench mesh --labs 200 --spectra-per-lab 100000 --seed 40109 --json"
+$BENCH --batches-per-s 250 --seconds 30
+python3 -m scripts.time_operations library.mgf --labs 3 --restarts 1 --seed 40109
+$BENCH --find-max --batches-per-s 450 --step-seconds 6 --seconds 10 --check 300    # took 108 to 139 s
+```
+
+All commands finished and exited with 0. At 250 batches a second, in the order of the runs:
+
+| Code | Good | Median wait | p99 | Cores used by nodes | Messages a second | Median deposit | CPU taken by the host |
+|---|---|---|---|---|---|---|---|
+| 124c1e1f | 100% | 535 ms | 767 ms | 12.1 | 28,629 | 1,001 ms | 0.2% |
+| 8523efae | 100% | 585 ms | 830 ms | 14.2 | 31,524 | 1,026 ms | 0.2% |
+| 124c1e1f | 99.99% | 534 ms | 765 ms | 12.0 | 28,762 | 979 ms | under 0.1% |
+| 8523efae | 100% | 584 ms | 818 ms | 12.9 | 31,364 | 1,002 ms | under 0.1% |
+| 124c1e1f | 100% | 533 ms | 815 ms | 11.8 | 28,732 | 1,005 ms | under 0.1% |
+| 8523efae | 99.99% | 584 ms | 839 ms | 12.6 | 31,419 | 1,091 ms | under 0.1% |
+
+Each run had all 118 deposits acknowledged, and no wrong answer among the 1,000 spectra checked. The simulator never lagged. Each 99.99% is one batch that lacked a healthy lab.
+The waits and the messages are much as they were at 85bbae5b.
+
+The peak is the rate that had 99% good batches in a proof of 10 s. The waits, the cores, the deposit and the host's share are those of that proof. No answer was wrong.
+
+| Code | Peak | Good | Median wait | p99 | Cores used by nodes | Median deposit | CPU taken by the host | Steps before it, of up to 6 s |
+|---|---|---|---|---|---|---|---|---|
+| 124c1e1f | **430.9** | 100% | 612 ms | 879 ms | 21.0 | 996 ms | 2.6% | 450 (58.57%), 225 (100%), 318.2 (99.95%), 378.4 (99.96%), 412.7 (99.96%), 430.9 (99.77%) |
+| 8523efae | **475.8** | 99.58% | 680 ms | 951 ms | 24.9 | 919 ms | 0.4% | 450 (100%), 562.5 (77.58%), 503.1 (90.55%), 475.8 (99.82%) |
+| 124c1e1f | **472.4** | 99.34% | 693 ms | 961 ms | 23.9 | 1,265 ms | 6.4% | 450 (99.81%), 628.9 (43.66%), 532 (72.50%), 489.3 (99.73%), 510.2 (99.48%); then 510.2 failed its proof (93.23%) |
+| 8523efae | **430.9** | 99.93% | 631 ms | 919 ms | 22.0 | 1,005 ms | 0.2% | 450 (86.07%), 225, 318.2, 378.4, 412.7 and 430.9 (all 100%) |
+| 124c1e1f | **502.0** | 99.84% | 641 ms | 902 ms | 24.1 | 1,024 ms | 0.1% | 450 (99.93%), 653.2 (54.35%), 542.2 (99.48%), 595.1 (24.49%), 568 (73.68%); then 542.2 failed its proof (98.72%) |
+| 8523efae | **450.0** | 99.87% | 656 ms | 948 ms | 23.7 | 1,126 ms | 2.3% | 450 (99.89%), 562.5 (92.13%), 503.1 (86.16%), 475.8 (59.15%) |
+
+The medians are 472 and 450, but the ranges overlap and the search resolves only 8%. One run of each failed its first step, and so never tried a higher rate.
+The host took more from the old code's proofs, so the true cost may be larger.
+
+In the idle meshes, each cell has the three runs in their order, in seconds. Killing all nodes stands in for a power cut. The machine stays up and keeps its file cache, and the time counts from the start of the last process.
+
+| What was timed | Nodes of a lab | 124c1e1f | 8523efae |
+|---|---|---|---|
+| A deposit of 100 spectra, median of 6 | 1 | 0.48, 1.19, 0.93 | 1.24, 0.76, 0.50 |
+| | 3 | 1.25, 0.55, 0.72 | 0.80, 0.53, 0.78 |
+| The slowest of those | 1 | 1.47, 1.55, 1.25 | 1.44, 1.64, 0.78 |
+| | 3 | 1.53, 1.03, 0.92 | 1.61, 0.97, 1.63 |
+| A withdrawal, median of 3 | 1 | 0.91, 2.78, 1.70 | 4.15, 2.47, 1.62 |
+| | 3 | 2.47, 1.47, 1.48 | 2.59, 1.69, 2.36 |
+| The slowest of those | 1 | 2.70, 2.90, 2.32 | 4.48, 4.83, 2.34 |
+| | 3 | 2.76, 1.67, 1.71 | **4.84, 2.86, 5.24** |
+| `deposit` of 300,000 spectra | 1 | 1.63, 1.79, 1.68 | **2.83, 2.80, 3.12** |
+| | 3 | 3.01, 2.27, 2.55 | **3.21, 3.24, 3.40** |
+| All nodes killed and restarted, until a complete answer | 1 | 4.35, 3.78, 4.20 | **5.41, 4.77, 4.58** |
+| | 3 | 3.89, 3.93, 4.32 | **5.12, 4.83, 4.97** |
+| The same, until a receipt | 1 | 4.30, 4.16, 4.18 | **5.62, 4.91, 4.78** |
+| | 3 | 4.15, 4.14, 4.61 | **5.53, 5.18, 5.23** |
+| A follower restarted, until its `/healthz` passes | 1 | 1.74, 1.62, 1.75 | 1.86, 1.72, 1.75 |
+| | 3 | 1.72, 1.79, 1.86 | **1.92, 1.92, 1.94** |
+| The same for the leader | 1 | 3.11, 3.85, 3.14 | 3.37, 3.33, 3.25 |
+| | 3 | 3.11, 3.27, 3.12 | **3.37, 3.94, 3.93** |
+| `identify` of 20,000 spectra | 1 | 2.59, 2.78, 2.75 | **3.09, 2.87, 2.91** |
+
+Bold means that every new run was slower than every old one. `identify` found 19,749 spectra and 17,922 peptides in every old run, and 19,402 and 17,628 in every new one, which is 2% fewer.
+
+We traced none of these differences to a commit. Three runs prove little. Light loads and the fixes after 8523efae were not measured.
