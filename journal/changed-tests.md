@@ -743,3 +743,19 @@ Three tests that were called weaker above still are:
 - **`replica/lag.rs`:** its successor should send many small entries faster than the thin link carries them, and assert that the follower's revision rises while it stays unwell.
 - **`old_lab.rs`:** a start can read no record again only if the running hash covers the readings, and until then the test should also bound the old scene, whose ledger has no `Agreed`.
 - **`simulation/checker.rs`:** a replacement should enter `contested` only once a rival was sent for the same deposit, or that deposit was asked to retire, also when its receipt is lost.
+
+Since that reading, `example.py` compiles again, and `--controls` runs those 22 controls. The other mends were not made.
+
+## The last fixes before 0.4.0
+
+Each was judged by a tester who had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `directory_outgrows_any_machine`, again | It also judges its last million records alone | Accepted. As strict about lasting growth, but looser for one rise between 0.5 and 1.5 million |
+| `a_lab_that_could_not_vouch_is_asked_alone` | Its second lab only gains a deposit | As strict. The old one demanded G32 |
+| The simulation's checker of contexts | A replacement might inherit after any lost disk | **Rejected, and undone.** It excused G30 and G37 |
+| `a_library_is_synthetic_only_if_all_its_rows_are`, and the probe of X33 | A new field, and an empty context that is left out | As strict |
+| The finder's probe of P70 | Two others took its place | **Rejected.** They passed while the answer was wrong, so P70 is open. The finder's probe is back as its expected failure |
+| `a_run_that_is_not_synthetic_loses_that_origin_and_no_other` | An upload must omit `origin`, and not empty it | Justified, since the old one demanded X42. **Not as strict,** so X47 is open |
+| The probe of Q11 | `old_lab_leaves_numbers_unguarded` has its open part | Accepted. No probe stages a mesh that stays at level 15 |

@@ -13,6 +13,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files (G30's sibling, not cured by 3a1b8faf)](G50-refused-upload-gives-its-context-away.md) |
 | G51 | [A gateway of 0.3.0 has G32, and nothing says so](G51-old-gateway-answers-with-neither-reading.md) |
+| X51 | [A PIN whose ids are titles loses its decoys from the estimate if their ids are marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
+| X52 | [Percolator's right winner is left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
 | G34 | [A deposit whose withdrawal is lost everywhere is counted, but not searched](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
@@ -104,6 +106,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 |---|---|
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |
+| X50 | [`lab watch --prefiltered` deposits the raw table if the filtered one accepts nothing](X50-empty-filtered-table-lets-the-raw-one-in.md) |
 | V20 | [Damage at the end of a snapshot keeps a replica from starting](V20-damaged-end-of-a-snapshot-stops-a-replica.md) |
 | V21 | [Damage to the file `level` keeps a node from starting](V21-damaged-note-of-the-level-stops-a-node.md) |
 | P34 | [A lab whose disk refuses every write passes for well](P34-status-calls-a-lab-with-a-dead-disk-well.md) |

@@ -12,7 +12,7 @@ Without a cut no q-values are estimated, so the tables rank alike, and the one w
 
 ## Fix
 
-With `--prefiltered`, a run whose tables differ in their numbers of matches is held, and the message names two of them. It goes on by itself when only one is left. A table without matches does not count. At first it did, and an independent tester found that Percolator's list of decoys then held a run that had been paired before.
+With `--prefiltered`, a run whose tables differ in their numbers of matches is held, and the message names two of them. It goes on by itself when only one is left. A table of nothing but decoys does not count. At first it did, and an independent tester found that Percolator's list of decoys then held a run that had been paired before.
 
 To rank by the kind of q-values would not do, since a raw table that states them would win and not be cut. To take the shortest would prefer a summary, such as MaxQuant's `evidence.txt`, and lose matches in silence.
 
@@ -22,4 +22,4 @@ To rank by the kind of q-values would not do, since a raw table that states them
 
 ## Cost
 
-A folder with all of MaxQuant's or PEAKS's tables must be thinned out by hand. After a restart, the watcher also calls such a run held if it is deposited already. A raw table that settles before the filtered one is there is still taken, and so is one beside a filtered table that has no match at all.
+A folder with all of MaxQuant's or PEAKS's tables must be thinned out by hand. After a restart, the watcher also calls such a run held if it is deposited already. A raw table that settles before the filtered one is there is still taken.

@@ -143,7 +143,8 @@ impl Run<'_> {
             return None;
         }
         // Without a cut, the longer table may be the engine's raw output, or the shorter a summary.
-        let mut tables = self.tables.iter().filter(|(_, it)| it.passing > 0);
+        let has_only_decoys = |it: &Summary| it.matches > 0 && it.passing + it.rejected == 0;
+        let mut tables = self.tables.iter().filter(|(_, it)| !has_only_decoys(it));
         let (one, first) = tables.next()?;
         let Some((other, second)) = tables.find(|(_, it)| it.passing != first.passing) else {
             return Some(format!(
@@ -429,6 +430,9 @@ mod tests {
         };
         let sources = HashMap::from([("x".to_owned(), source)]);
         assert_eq!(plan_with(None, &files, &sources), ["leave x.txt", "x.mzML + x.tsv"]);
+        // A filtered table may accept nothing (X50).
+        files[2].1 = "scan\tpeptide\tq\n";
+        assert!(plan_with(None, &files, &none).iter().all(|step| step.starts_with("leave")));
         for harmless in [PLAIN, "scan\tpeptide\tq\tprotein\n7\tKPEP\t0\trev_P\n"] {
             files[2].1 = harmless;
             assert_eq!(plan_with(None, &files, &none), ["leave x.txt", "x.mzML + x.tsv"]);
