@@ -30,3 +30,5 @@ reads them all before it serves.
 
 A lab of two nodes and 3,601 deposits, most of them in sealed volumes, was restarted with an old disk, with a restored directory, with both, and with a hole in both ledgers.
 Each time its list was the same as before, names included, a withdrawn deposit stayed away, and an old file got its old number.
+
+Since the fixes for 0.4.0, two of its probes just miss their limit: see [V22](V22-old-far-lab-restarts-too-slowly-again.md).

@@ -11,6 +11,8 @@ A lab of three is half upgraded. A replacement with a context of its own goes to
 
 A replacement without a mark inherits if the node knows no context of it, and has heard its peers *since it started* (`lab/machine/inheritance.rs`). It would have to hear them since the record came, and publishing would have to wait for that.
 
+Seed 52022092 shows it as a wrong answer to a filter, at bb07328e.
+
 ## Tests
 
 `a_node_that_has_missed_the_context_of_a_replacement_by_030_leaves_it_alone` is expected to fail.

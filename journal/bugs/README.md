@@ -15,6 +15,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G51 | [A gateway of 0.3.0 has G32, and nothing says so](G51-old-gateway-answers-with-neither-reading.md) |
 | X51 | [A PIN whose ids are titles loses its decoys from the estimate if their ids are marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
 | X52 | [Percolator's right winner is left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |
+| G39 | [A few schedules of the simulation lose a reading or give an inexact answer](G39-rare-schedules-lose-a-reading.md) |
+| G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |
+| V22 | [An old lab far from the directory again needs over five seconds after a restart](V22-old-far-lab-restarts-too-slowly-again.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
 | G34 | [A deposit whose withdrawal is lost everywhere is counted, but not searched](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
