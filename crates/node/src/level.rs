@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, ensure};
 use net::{Endpoint, Level, Role};
 
 const FILE: &str = "level";
@@ -23,15 +23,17 @@ pub fn resume(data_dir: &Path, endpoint: &Endpoint) -> anyhow::Result<()> {
     for name in NOTES {
         levels.extend(read_note(&data_dir.join(name))?);
     }
-    // Without a note, each file still names its own format, and the directory names the level.
-    match (levels.iter().copied().filter(|level| build.supports(*level)).max(), levels.first()) {
-        (Some(level), _) => endpoint.level().put_in_force(level),
-        (None, Some(level)) => bail!(
+    if let [level, copy] = levels[..] {
+        ensure!(
+            level != copy || build.supports(level),
             "{} says that this node has run at level {level}, and release {build} is too old for \
              that. Nothing was changed. Start the node with a later release",
             data_dir.join(FILE).display()
-        ),
-        (None, None) => {}
+        );
+    }
+    // Without a note, each file still names its own format, and the directory names the level.
+    if let Some(level) = levels.into_iter().filter(|level| build.supports(*level)).max() {
+        endpoint.level().put_in_force(level);
     }
     Ok(())
 }
@@ -171,6 +173,17 @@ mod tests {
                 assert_eq!(restarted.level().in_force(), FIRST + 1);
             }
             std::fs::write(&path, whole).unwrap();
+        }
+    }
+
+    #[test]
+    fn only_two_notes_that_agree_stop_a_node() {
+        for (copy, starts) in [("56\n", false), ("1\0\n", true), ("17\n", true), ("", true)] {
+            let folder = tempdir().unwrap();
+            for (name, text) in NOTES.into_iter().zip(["56\n", copy]) {
+                std::fs::write(folder.path().join(name), text).unwrap();
+            }
+            assert_eq!(resume(folder.path(), &lab(FIRST + 1)).is_ok(), starts, "{copy:?}");
         }
     }
 
