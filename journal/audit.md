@@ -349,7 +349,7 @@ workload or seed was changed. One case is new, `withdrawal_repeated_by_digest`, 
     recorded them as 3 and 2. So earlier answers name the wrong deposit, which gave 34 violations, and `as_of` at a count of 2 would mean another file. Scores and peptides were right, and nothing
     acknowledged was lost. The documents allowed this only if the lab's disk goes back too. The lab's simulation cannot see it, since it accepts any file for a number that no
     receipt names. The run is `chaos --seed 7107 --seconds 60 --wan global`.
-    On 06dbf78 it passes, as do seeds 8211 and 8212. The fault depends on timing, so `crates/lab/tests/numbering.rs` is the better evidence.
+    On 06dbf78 it passes, as do seeds 8211 and 8212. The fault depends on timing, so `crates/lab/tests/lab/numbering.rs` is the better evidence.
 
 ### A race in the audit
 
@@ -397,7 +397,7 @@ trials on e364f0b and e8e9045. They have not been run on code from before 51c395
     **A part remains,** as before e8e9045: a lab that takes 200 ms among those four still counts as shared. It costs refusals only if the leaves of a fifth of the labs have such a lab.
 19. **A lab's list lacked a deposit that had to be restored** (seen at fb7908f; fixed, 79d4e4c). A lone node died with a deposit recorded and not yet published, and came back on an old or empty disk.
     Its list named only the published deposits. The operator restored all of those, and the lab stayed `damaged`, as answers said. That happened three times, and left 40% and 83% of the batches good.
-    The case depends on timing, so `crates/lab/tests/lost_list.rs` is better evidence than the later passes.
+    The case depends on timing, so `crates/lab/tests/lab/lost_list.rs` is better evidence than the later passes.
     **Restoring is still slow.** Since 51c395e each file that is sent again waits for the directory, which took a median of 0.24 to 1.08 s on `global`. One lab needed 156 s at 79d4e4c.
     At fb7908f that used up the operator's 60 s, so there was no second list.
 20. **A paused lab passed for a slow one** (seen at fb7908f; narrowed, 4d6c005). Three paused labs were `overloaded` for all of their 9 s, and never `stalled`. Four costly batches, which are not shed, waited for

@@ -209,7 +209,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `the_same_command_adds_nothing_and_restores_what_is_lost` (F196) | `a_run_of_an_earlier_release_is_doubled_or_replaced_only_when_that_is_asked_for`, `a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replaced` and `a_conversion_that_has_not_changed_confirms_and_restores_its_old_deposit` | Checked and run: as strict. Nothing is doubled, and each run is saved once the question is answered |
 | `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | `a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number` | Checked and run: stricter, since the replacement cannot be revived either |
 | `a_file_that_was_deposited_in_both_readings_restores_both` | The lost run's test above, in which each deposit is mended by itself. No command makes two readings any more | Checked by reading: nearly as strict. No test has one run in two lost readings, but each is known by its own digest |
-| `lab/tests/two_readings.rs` (F145, F195) | The two readings differ only in their entries' digest, which is the harder case. The assertions are the same | Checked by reading: stricter |
+| `lab/tests/lab/two_readings.rs` (F145, F195) | The two readings differ only in their entries' digest, which is the harder case. The assertions are the same | Checked by reading: stricter |
 | `a_number_is_not_given_to_a_second_reading_of_its_file`, `a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`, the tests of old formats and of the ledger's file | They name a `Provenance` in place of the rules | Checked by reading: as strict |
 | `no_change_of_a_lab_is_larger_than_its_weight`, `another_format_is_named_and_left_alone`, `only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit` | The largest record, the next format and the longest name are now larger | Checked by reading: as strict. `a_later_format_is_told_from_corruption` and the client's `failover.rs` also follow new signatures |
 | The simulation's curator | It calls `recognise` for `check_deposit`, with the same refusals | Checked by reading: as strict |
@@ -266,7 +266,7 @@ The original readers are gone, and a file that is now read otherwise no longer r
 | `they_do_so_too_if_the_earlier_release_wrote_those_tails` | It was expected to fail, and must pass | Stricter. It passes on 20,000 new seeds |
 | `checks/probes/upgrades/old_backup_publishes_a_false_record.py` | If the lab reports a dispute, the probe settles it with the saved deposit's digest. The receipts must still keep their numbers | As strict by reading. The verdict is the same, and the digest is taken before the restore |
 | Six tests in `node/gateway/{freshness,directory_reads,waking}.rs` | They moved with the code to `search/gateway/{freshness,reads}.rs`, and take the time as an argument. One is renamed: `only_a_later_read_renews_the_view_and_it_counts_although_a_glance_has_failed` | As strict. The node's own waiting for a read, which two of them ran, is now left to the probes |
-| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/notices.rs`, `fuzz/`, `probes/member_wire.py`, `checks/probes/operating/one_lab_says_that_it_differs.py`, `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
+| `search/tests/`, `lab/serving/search_job/tests/`, `lab/tests/lab/notices.rs`, `fuzz/`, `probes/member_wire.py`, `checks/probes/operating/one_lab_says_that_it_differs.py`, `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py` | New fields. `Ahead` and `extended` name a history in place of a count | As strict. No assertion is gone |
 | `a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false` | Its file has the new line too | As strict |
 | The planted bug "a node that answers another era for a number that was not published" | Its rule is gone. "A node that answers a pin of other files" switches off the hash that replaced it | As strict. The simulation catches the new one |
 
@@ -321,7 +321,7 @@ These were found by comparing every test of 0.2.0 with its present form, and wer
 ## The context of a deposit
 
 - `probes/member_wire.py` (a helper, same name): it reads one more byte of a batch's parameters, and packs a hit's lengths as the wire now has them. No scene or limit changed. Checked by somebody else: as strict.
-- `search/tests/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Checked by somebody else: as strict.
+- `search/tests/search/held_requests.rs` and `client/tests/failover.rs` (same names): their literals have the new fields' defaults. Checked by somebody else: as strict.
 - `index/tests/index/exactness.rs` (same names): a quarter of its labs now also have a filter, which the brute force knows too. It draws no random number for that. Checked by somebody else: the same brute force decides, but that quarter is no longer searched without a filter.
 - `lab/tests/simulation/` (same names): the checker and the model of a search know filters. Schedules without contexts skip the read of names, so each old seed keeps its schedule. Checked by somebody else, by reading the checker: as strict.
 - `they_do_so_too_if_deposits_have_contexts` (new) failed at first, and its operator was then changed: after both the directory and a disk have gone back, it gives a lost context again.
@@ -361,7 +361,7 @@ All keep their names, unless the table says otherwise.
 Checked by somebody else, who compared the old and new assertions in the `tests` folders, and ran none against a planted fault. The staged tests demand the same hits, counts and missing labs, apart from the changes that the table names.
 The simulation demands more. The deleted test was of a rule that is gone. The unit tests were not compared, and nobody else has seen the new scenes of F781 to F783 fail without their fixes.
 
-`Request` has a new field, which every test leaves empty. `crates/search/tests/changing_pins.rs` is now a folder, and its batch has two spectra. The simulation of overload keeps its `LeafLink` in a box.
+`Request` has a new field, which every test leaves empty. `crates/search/tests/search/changing_pins/` is now a folder, and its batch has two spectra. The simulation of overload keeps its `LeafLink` in a box.
 
 | Old test | New test | Why |
 |---|---|---|
@@ -463,7 +463,7 @@ It now repeats that part with the directory frozen, under the same limit, and th
 | Old | New | Why |
 |---|---|---|
 | `another_version_is_named` in `crates/lab/src/replication/link.rs` | Deleted. `ends_that_have_no_version_in_common_name_their_versions` in `crates/net/src/versions.rs` holds the same for every link | The messages between a lab's nodes no longer have a version byte of their own. Checked: as strict, since a link is refused before any message |
-| `another_version_is_named` in `crates/search/tests/wire.rs` | `a_frame_of_an_unknown_kind_is_refused` | It had failed since a frame's first byte became its kind. The same byte must still be refused, now before a sound frame too. Naming versions is left to the test in `versions.rs`. Checked by reading: as strict |
+| `another_version_is_named` in `crates/search/tests/search/wire.rs` | `a_frame_of_an_unknown_kind_is_refused` | It had failed since a frame's first byte became its kind. The same byte must still be refused, now before a sound frame too. Naming versions is left to the test in `versions.rs`. Checked by reading: as strict |
 | `checks/probes/access/revoked_node_copies_deposits_from_a_starting_peer.py`, and `fetch` in `checks/promises/member.py` and `checks/promises/intruders.py` | The same | They no longer send or skip that byte. Each still proves that its key works before it is revoked. Checked: as strict. In runs of the check, each key worked before it was revoked |
 | `coverage`, `exact` and `owed` in `checks/promises/answer_rules.py` | The same | They know the reason `outdated` and the option `from_deposit`. Outside an upgrade any `outdated` still fails, now as UPG-5. Checked: as strict. `new_option` sees every answer, and UPG-5 does not rest on timing |
 | `free_ports` in `checks/promises/mesh.py` | The same | It goes on from the bottom of its range, where it used to give up. Checked: no rule depends on it |
@@ -524,14 +524,14 @@ All are in `crates/search/tests`.
 
 ## Changes that were not listed
 
-These were found by comparing with ce1d702e, and checked by reading. One more, in `crates/search/tests/wire.rs`, was needed and had not been made: see "Levels".
+These were found by comparing with ce1d702e, and checked by reading. One more, in `crates/search/tests/search/wire.rs`, was needed and had not been made: see "Levels".
 
 | Test | What changed | Verdict |
 |---|---|---|
 | `disagreements` in `checks/runner/catalogue.py` | It reads `known-issues.md` of `docs/` in place of the README. That page may also name a bug that `bugs.toml` lacks, if the journal has it as unfixed | As strict for every bug in `bugs.toml`. The allowance is new, and hides no open bug |
 | `checks/runner/job.py` and `python/tests/conftest.py` | They set `no_proxy` | As strict. No assertion changed |
 | `checks/promises/load.py` | In an upgrade, a main batch that ends in a connection's error is sent once more, to another gateway | As strict in every other run. Both tries are recorded |
-| `Gateway` in `crates/search/tests/changing_pins/main.rs` | A reply's hits can be for another spectrum than the first | As strict. The default is as before |
+| `Gateway` in `crates/search/tests/search/changing_pins/main.rs` | A reply's hits can be for another spectrum than the first | As strict. The default is as before |
 | `chaos` in `crates/testbed` | It reads the gateways' counts of guesses and repairs | As strict. It only reports them |
 
 ## The folders of earlier releases

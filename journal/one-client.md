@@ -17,7 +17,7 @@ of 8 cores, with a lab of 5 million. Another researcher sends 20 batches a secon
 | The same, just below "costly" | 12 of 406 | 361 | 0 of 406 | 206 | 254 |
 
 The scenes follow each other on one mesh, so a peak can include what the allocator kept from the scene before. With a second researcher at work, version 0.1
-refused many of the costly batches as greedy, so this scene did not make its lab `overloaded`. `search/tests/cancel.rs` shows that cause by itself.
+refused many of the costly batches as greedy, so this scene did not make its lab `overloaded`. `search/tests/search/cancel.rs` shows that cause by itself.
 
 ## Connections
 

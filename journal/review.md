@@ -29,7 +29,7 @@ the link that all the leaf's labs share. The hedge would take the same lie throu
 | Only cutting frames | The link's queue holds 32 MiB too, and breaks instead |
 | **A ration at the leaf, and cutting frames** | 300 bytes a hit, and 8 MiB a second beyond. A reply over that is dropped whole, and the lab is `overloaded` for that batch |
 
-A relay also passes its news up before that outgrows half a frame. `crates/search/tests/long_texts.rs` has the four cases,
+A relay also passes its news up before that outgrows half a frame. `crates/search/tests/search/long_texts.rs` has the four cases,
 each of which made too large a frame before. One has no liar in it: twelve full replies that were ready at once.
 
 Still open: the ration is for each node, so several on one leaf that spend theirs together can fill its queue. And an

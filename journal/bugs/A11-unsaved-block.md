@@ -20,7 +20,7 @@ it every second, and fails `/healthz` until it has. It still claims only what it
 ## Tests
 
 - The simulation requires that a node enforces every decision that it has heard. That failed in about one schedule of seven.
-- `a_peers_block_that_cannot_be_saved_is_enforced_passed_on_and_saved_later`, in `lab/tests/policy.rs`.
+- `a_peers_block_that_cannot_be_saved_is_enforced_passed_on_and_saved_later`, in `lab/tests/lab/policy.rs`.
 
 ## Cost
 

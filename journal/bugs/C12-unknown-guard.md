@@ -18,7 +18,7 @@ The exception in `privacy.md` and the audit's `may_be_unheard` are gone.
 
 ## Tests
 
-`only_a_lab_that_is_known_to_block_nobody_is_ruled_out_by_its_bins`, in `search/tests/choice_of_path.rs`.
+`only_a_lab_that_is_known_to_block_nobody_is_ruled_out_by_its_bins`, in `search/tests/search/choice_of_path.rs`.
 
 ## Cost
 

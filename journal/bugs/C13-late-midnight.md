@@ -20,7 +20,7 @@ day for which it had no room. A peer's wrong clock still cannot make a node forg
 ## Tests
 
 `a_node_whose_midnight_comes_late_knows_what_its_peer_has_granted_since` and
-`a_peer_whose_clock_runs_wild_takes_no_day_away_and_fills_no_memory`, in `search/tests/budgets.rs`.
+`a_peer_whose_clock_runs_wild_takes_no_day_away_and_fills_no_memory`, in `search/tests/search/budgets.rs`.
 
 ## Cost
 

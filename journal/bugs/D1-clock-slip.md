@@ -28,7 +28,7 @@ We first sent a timestamp over idle links, and reports in frames of their own. T
 
 ## Tests
 
-`crates/search/tests/clock_slips.rs` freezes the sender and moves the receiver's clock, on near and far links, idle and under load. It also shows that a
+`crates/search/tests/search/clock_slips.rs` freezes the sender and moves the receiver's clock, on near and far links, idle and under load. It also shows that a
 standing queue is still seen as one. `checks/probes/coverage/clock_jump_leaves_lab_missing.py` does it to real processes.
 
 ## Cost

@@ -21,7 +21,7 @@ One reply has the lab's count and the next 512 retirements, and the gateway take
 
 ## Tests
 
-`crates/search/tests/cut_off_gateway.rs`, with a real view, coordinator and lab's link.
+`crates/search/tests/search/cut_off_gateway.rs`, with a real view, coordinator and lab's link.
 
 ## Cost
 

@@ -23,7 +23,7 @@ asks of a slow node it asks of another as well.
 
 `a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another`, `a_regional_that_leads_to_the_same_node_is_not_asked_again`,
 `aggregators_name_the_node_of_their_cheapest_path_in_whatever_order_they_heard` and
-`a_leaf_asks_a_labs_other_node_when_one_is_slow_although_it_is_that_nodes_second_choice`, in `search/tests/choice_of_path.rs`.
+`a_leaf_asks_a_labs_other_node_when_one_is_slow_although_it_is_that_nodes_second_choice`, in `search/tests/search/choice_of_path.rs`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ As before, nothing of a hint enters the ledger.
 
 ## Tests
 
-`a_hint_counts_at_once_and_until_the_directory_is_heard` in `crates/lab/tests/hints.rs`, and `a_lab_is_told_ahead_of_the_retirements_that_the_view_lacks`.
+`a_hint_counts_at_once_and_until_the_directory_is_heard` in `crates/lab/tests/lab/hints.rs`, and `a_lab_is_told_ahead_of_the_retirements_that_the_view_lacks`.
 
 ## Cost
 

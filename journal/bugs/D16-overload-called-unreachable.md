@@ -35,7 +35,7 @@ Every batch was complete on 8bd944f, on b6419d2 and with the fix of F205. The ga
 
 ## Tests
 
-The tests of the reasons are in `crates/search/tests/reasons.rs`. `checks/probes/coverage/slow_aggregators_pass_for_no_path.py` failed before the fix, and passes now.
+The tests of the reasons are in `crates/search/tests/search/reasons.rs`. `checks/probes/coverage/slow_aggregators_pass_for_no_path.py` failed before the fix, and passes now.
 The refusals have the tests and the probes of D3 and F205. The probe of the refill has never failed, and stays as a guard.
 
 ## Cost

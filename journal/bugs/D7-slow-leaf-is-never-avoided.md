@@ -52,7 +52,7 @@ An avoided leaf got no second try even for another node of a lab, which could th
 A second try still goes only by the node that each leaf names. So by reading, a lab's other node is passed over if it has only the avoided leaf, and that leaf names the first.
 
 The rule counted nodes and not labs. One lab of three late nodes passed for most of three labs, and the idle nodes of replicated labs hid that every lab was late.
-A lab now counts once, and is as late as the latest of its nodes. Both tests in `crates/search/tests/late_links.rs` failed before that.
+A lab now counts once, and is as late as the latest of its nodes. Both tests in `crates/search/tests/search/late_links.rs` failed before that.
 A regional's work for one round also grew with the square of the list, which may name 65,536 labs. It now counts each of the three findings once.
 
 The count by labs was read, and the probe passes with it. One late node makes its lab late, but a lab counts once, so it cannot outvote others.

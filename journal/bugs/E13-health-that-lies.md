@@ -30,7 +30,7 @@ certificate. All of a lab's processor time was scaled up, and divided by one if 
 ## Tests
 
 - `status_remembers_a_dead_node_until_it_is_revoked` and `status_names_certificates_that_are_about_to_end`, in `cli/tests/operating/watching.rs`.
-- Both tests of `lab/tests/health.rs`.
+- Both tests of `lab/tests/lab/health.rs`.
 - `time_that_did_not_go_into_searching_is_not_scaled_up`, in `lab/src/serving/capacity_report.rs`. The older test there now says that all its time went into searching, and expects the same figures.
 - `a_run_whose_kill_never_happened_does_not_pass`, in `cli/tests/federation/benchmark.rs`.
 

@@ -24,7 +24,7 @@ earlier releases come before those, by date.
 ## Tests
 
 `names_that_were_removed_long_ago_leave_room_for_a_block` and `a_removal_is_forgotten_only_when_it_has_nothing_left_to_outweigh`
-in `lab/tests/policy.rs`, and `a_full_log_keeps_the_searches_that_are_made_while_the_clock_is_back`.
+in `lab/tests/lab/policy.rs`, and `a_full_log_keeps_the_searches_that_are_made_while_the_clock_is_back`.
 
 ## Cost
 

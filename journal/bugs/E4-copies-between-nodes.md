@@ -27,7 +27,7 @@ Found by the testers of 8bd944f.
 
 ## Tests
 
-`lab/tests/settling.rs`, and in `custody/replicas.rs`, `a_deposit_may_take_long_to_cross_the_link_between_two_nodes` and
+`lab/tests/lab/settling.rs`, and in `custody/replicas.rs`, `a_deposit_may_take_long_to_cross_the_link_between_two_nodes` and
 `a_node_refills_from_another_peer_when_the_disk_of_the_first_hangs`.
 
 ## Cost

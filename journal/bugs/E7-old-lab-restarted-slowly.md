@@ -19,7 +19,7 @@ The names are fetched once the node serves. A list waits for them, and is writte
 
 ## Tests
 
-`crates/lab/tests/old_lab.rs`. Only the probe shows on which thread a list is written.
+`crates/lab/tests/lab/old_lab.rs`. Only the probe shows on which thread a list is written.
 
 ## Cost
 

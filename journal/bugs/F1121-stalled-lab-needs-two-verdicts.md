@@ -17,4 +17,4 @@ The regional remembers the verdict. A leaf calls a suspect lab late at once in e
 
 ## Tests
 
-`a_leafs_verdict_stands_as_soon_as_its_twin_calls_the_lab_late` and `a_lab_that_is_overdue_already_is_called_late_at_once` in `search/tests/extra_work.rs`. Both failed without the fix.
+`a_leafs_verdict_stands_as_soon_as_its_twin_calls_the_lab_late` and `a_lab_that_is_overdue_already_is_called_late_at_once` in `search/tests/search/extra_work.rs`. Both failed without the fix.

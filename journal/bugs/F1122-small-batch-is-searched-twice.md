@@ -16,4 +16,4 @@ Only the labs that the batch concerns are counted.
 
 ## Tests
 
-`labs_that_are_not_asked_do_not_pass_for_labs_that_have_answered` in `search/tests/changing_pins/guessed.rs`. It failed without the fix.
+`labs_that_are_not_asked_do_not_pass_for_labs_that_have_answered` in `search/tests/search/changing_pins/guessed.rs`. It failed without the fix.

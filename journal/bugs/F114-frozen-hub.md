@@ -27,7 +27,7 @@ The directory no longer says which machine it is on. What was left is [F140](F14
 ## Tests
 
 `a_mesh_on_one_machine_covers_no_lab_without_its_latest_deposit` in `crates/cli/tests/federation/outage.rs` searches right after each receipt, with and without a directory.
-The last three tests of `crates/search/tests/cut_off_gateway.rs` have the rules for asking again. `checks/probes/freshness/frozen_hub_rules_lab_out.py` is the first scene, and `checks/probes/freshness/frozen_mesh_rules_lab_out.py` freezes the lab too.
+The last three tests of `crates/search/tests/search/cut_off_gateway.rs` have the rules for asking again. `checks/probes/freshness/frozen_hub_rules_lab_out.py` is the first scene, and `checks/probes/freshness/frozen_mesh_rules_lab_out.py` freezes the lab too.
 
 `labs_must_vouch_if_the_directory_is_elsewhere_and_no_witness_is` had the rule that was too weak, and has given way to `witnesses_on_the_same_machine_are_never_enough`.
 

@@ -18,7 +18,7 @@ A list gives `restore` only for a deposit that is neither withdrawn nor retired.
 
 ## Tests
 
-`a_list_does_not_ask_for_a_file_that_is_being_withdrawn` in `crates/lab/tests/lost_list.rs`. `checks/probes/removals/list_asks_for_a_withdrawn_file.py` reads the list during 60 such withdrawals.
+`a_list_does_not_ask_for_a_file_that_is_being_withdrawn` in `crates/lab/tests/lab/lost_list.rs`. `checks/probes/removals/list_asks_for_a_withdrawn_file.py` reads the list during 60 such withdrawals.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A withdrawal that comes meanwhile asks for another pass. A curator's number is c
 
 ## Tests
 
-Both tests in `crates/lab/tests/busy_peer.rs` fail without the fix. In the probe, the withdrawal now takes 1.9 s. In a lab of three nodes, two of them far from the directory,
+Both tests in `crates/lab/tests/lab/busy_peer.rs` fail without the fix. In the probe, the withdrawal now takes 1.9 s. In a lab of three nodes, two of them far from the directory,
 275 withdrawals amid deposits and other withdrawals all succeeded, the slowest in 3.4 s.
 
 ## Cost

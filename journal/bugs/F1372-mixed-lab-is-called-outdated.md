@@ -9,6 +9,6 @@ The regional then looked for another leaf as it does for `overloaded`: only amon
 
 **The fix.** After `outdated`, a regional asks each other leaf at which the lab is up. No lab gets work twice, since an old node is never asked. For a lab that really is outdated, this costs one more trip to a leaf, and only in searches with the newer option.
 
-`a_lab_is_outdated_only_if_each_of_its_leaves_says_so`, in `crates/search/tests/returning_node.rs`, failed before the fix. We did not stage the race again on real processes.
+`a_lab_is_outdated_only_if_each_of_its_leaves_says_so`, in `crates/search/tests/search/returning_node.rs`, failed before the fix. We did not stage the race again on real processes.
 
 **What is left.** By reading, the reason can still be `outdated` if a second fault comes in the same moment, so that the other leaf cannot get the new node's answer either. The lab is then rightly missing, under the wrong reason.

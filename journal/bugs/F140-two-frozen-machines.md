@@ -33,7 +33,7 @@ and each election made answers `partial`. Another way was only thought through: 
 
 ## Tests
 
-`checks/probes/freshness/two_frozen_machines_rule_lab_out.py` shows the first case. It failed before, and passes now. `crates/search/tests/changing_pins.rs` has the rules for the first wave, and
+`checks/probes/freshness/two_frozen_machines_rule_lab_out.py` shows the first case. It failed before, and passes now. `crates/search/tests/search/changing_pins/` has the rules for the first wave, and
 `simulation/changing_pins.rs` holds them to the oracle under faults. `crates/directory/src/tests/glances.rs` and the test in `glance.rs` have the read, with a leader that is cut off and replaced.
 `witnesses.rs` went with the rule that it tested. `a_gateway_that_hears_no_other_clock_rules_no_lab_out` forbade ruling a lab out on the directory's fresh word, which is sound.
 It is now `a_gateway_that_hears_from_nobody_rules_no_lab_out`, and stops the directory too.

@@ -19,7 +19,7 @@ A gateway that has found a lab ahead in the last 8 s also leaves out the first w
 
 ## Tests
 
-The last two tests of `crates/search/tests/cut_off_gateway.rs`. `checks/probes/coverage/deposits_hide_a_far_lab.py` has both scenes, and both fail without the fix. With it, none of 128 answers in the first scene lacked a lab.
+The last two tests of `crates/search/tests/search/cut_off_gateway.rs`. `checks/probes/coverage/deposits_hide_a_far_lab.py` has both scenes, and both fail without the fix. With it, none of 128 answers in the first scene lacked a lab.
 
 ## Cost
 

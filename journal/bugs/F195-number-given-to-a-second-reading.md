@@ -20,7 +20,7 @@ A restoration takes nothing from a file that other rules have read.
 
 ## Tests
 
-`a_number_is_not_given_to_a_second_reading_of_its_file` in `directory/src/state/tests.rs` and the second test in `lab/tests/two_readings.rs` fail without the fix.
+`a_number_is_not_given_to_a_second_reading_of_its_file` in `directory/src/state/tests.rs` and the second test in `lab/tests/lab/two_readings.rs` fail without the fix.
 `two_nodes_that_hold_two_readings_of_a_file_both_have_the_recorded_one_at_its_receipt` in `custody/old_deposits.rs` shows that the refusal leaves no lab stuck. It seldom meets the race.
 
 ## Cost

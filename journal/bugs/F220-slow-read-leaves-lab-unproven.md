@@ -28,7 +28,7 @@ A lab also could not vouch while it had published a deposit and not yet indexed 
 
 ## Tests
 
-The first two tests of `crates/search/tests/changing_pins.rs`, and `a_lab_that_is_ahead_is_covered_although_the_others_are_paused` in the simulation. `checks/probes/coverage/slow_read_leaves_lab_unproven.py` failed before, and passes now.
+The first two tests of `crates/search/tests/search/changing_pins/`, and `a_lab_that_is_ahead_is_covered_although_the_others_are_paused` in the simulation. `checks/probes/coverage/slow_read_leaves_lab_unproven.py` failed before, and passes now.
 
 The tests of `cut_off_gateway.rs` that made the second try by hand now let the gateway make it. `a_lab_that_is_behind_is_asked_again_only_for_a_new_pin` went with its rule: since F250 a lab that is about to reach its pin holds the request.
 

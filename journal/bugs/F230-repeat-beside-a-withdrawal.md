@@ -23,7 +23,7 @@ A peer's answer brings its withdrawals, and the file is then refused with 409. T
 
 ## Tests
 
-`crates/lab/tests/refused_copy.rs` failed with `NoPeer` before the fix. It also shows that a peer which fails, is silent or has withdrawn nothing is still blamed.
+`crates/lab/tests/lab/refused_copy.rs` failed with `NoPeer` before the fix. It also shows that a peer which fails, is silent or has withdrawn nothing is still blamed.
 `checks/probes/removals/repeat_beside_withdrawal_blames_peer.py` is the race on real processes, and now none of its 300 gets 503.
 
 ## Cost

@@ -25,7 +25,7 @@ The first attempt removed the shortcut altogether. That made every batch that me
 
 ## Tests
 
-`one_leafs_word_does_not_make_a_lab_stalled_while_another_hears_from_it` in `crates/search/tests/returning_node.rs` failed before the fix, and the test after it keeps the shortcut.
+`one_leafs_word_does_not_make_a_lab_stalled_while_another_hears_from_it` in `crates/search/tests/search/returning_node.rs` failed before the fix, and the test after it keeps the shortcut.
 `checks/probes/coverage/deaf_leaf_calls_healthy_lab_stalled.py` shows it on real processes.
 
 ## Cost

@@ -23,7 +23,7 @@ and it is dropped if the directory disagrees. A rebuild of under 500,000 spectra
 
 ## Tests
 
-`crates/lab/tests/lost_index.rs` fails without the early start. `checks/probes/coverage/small_lab_is_behind_after_a_power_cut.py` is the only test of the priority. It now gives 2.3 s on an idle core, and 2.8 s beside a busy process.
+`crates/lab/tests/lab/lost_index.rs` fails without the early start. `checks/probes/coverage/small_lab_is_behind_after_a_power_cut.py` is the only test of the priority. It now gives 2.3 s on an idle core, and 2.8 s beside a busy process.
 
 ## Cost
 

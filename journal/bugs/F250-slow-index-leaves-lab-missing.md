@@ -22,7 +22,7 @@ And a node that was asked for a pin just beyond its own said `behind` at once, h
 
 ## Tests
 
-`crates/search/tests/held_requests.rs` has the rules for holding, and `crates/lab/tests/slow_index.rs` those for publishing. The lab's simulation holds requests as a real node does.
+`crates/search/tests/search/held_requests.rs` has the rules for holding, and `crates/lab/tests/lab/slow_index.rs` those for publishing. The lab's simulation holds requests as a real node does.
 `checks/probes/storage/slow_index_leaves_lab_missing.py` has both scenes, and both fail without the fix.
 
 ## Cost

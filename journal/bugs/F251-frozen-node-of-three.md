@@ -27,7 +27,7 @@ The leaf's stopwatch is no witness any more, and a node no longer waits before i
 ## Tests
 
 `crates/lab/tests/simulation/frozen_node.rs` freezes a node during a deposit and during a withdrawal, and fails without the fix. So does `checks/probes/freshness/frozen_node_of_three_vouches.py`.
-`crates/search/tests/held_requests.rs` has the rule for rounds, and `a_lab_in_doubt_excuses_nothing_at_first` in `cut_off_gateway.rs` that for first tries.
+`crates/search/tests/search/held_requests.rs` has the rule for rounds, and `a_lab_in_doubt_excuses_nothing_at_first` in `cut_off_gateway.rs` that for first tries.
 
 The tests of the 4 s, the 8 s and the stopwatch, in `lease.rs` and `clock_witness.rs`, went with those rules. `an_as_of_search_has_as_long_as_any_other_to_hear_of_a_retirement` allowed a first try to lack a recent retirement.
 It has given way to `an_as_of_search_needs_all_the_retirements_and_not_all_the_deposits`, which allows none.

@@ -18,7 +18,7 @@ A node that vouches only because of its own era says `unproven` there, so the la
 
 ## Tests
 
-`a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_nodes` in `crates/search/tests/renumbering.rs`, and that probe.
+`a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_nodes` in `crates/search/tests/search/renumbering.rs`, and that probe.
 
 ## Cost
 

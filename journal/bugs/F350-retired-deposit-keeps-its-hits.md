@@ -18,7 +18,7 @@ A node checks in at least every 4 s. It left [F395](F395-retirement-misses-a-cut
 
 ## Tests
 
-`a_retirement_that_only_a_check_in_tells_of_is_read` in `crates/lab/tests/hints.rs`, `a_lab_that_checks_in_hears_of_the_administrators_retirement` in the directory's `members.rs`,
+`a_retirement_that_only_a_check_in_tells_of_is_read` in `crates/lab/tests/lab/hints.rs`, `a_lab_that_checks_in_hears_of_the_administrators_retirement` in the directory's `members.rs`,
 and `checks/probes/removals/retired_deposit_keeps_its_hits.py`.
 
 ## Cost

@@ -22,7 +22,7 @@ No node can tell a request without a version that the network held up from one t
 
 ## Tests
 
-`a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` in `lab/tests/policy.rs` fails without the fix.
+`a_change_that_was_held_up_loosens_nothing_that_came_meanwhile` in `lab/tests/lab/policy.rs` fails without the fix.
 
 ## Cost
 

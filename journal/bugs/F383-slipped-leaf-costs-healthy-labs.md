@@ -22,7 +22,7 @@ A child's time ends with its parent's, so a refusal that arrives while the paren
 
 ## Tests
 
-Three tests of `search/tests/early_deadline.rs` fail without the fix, one for each point, and so does
+Three tests of `search/tests/search/early_deadline.rs` fail without the fix, one for each point, and so does
 `a_gateway_asks_the_twin_of_a_regional_that_is_out_of_time_too_early` in `choice_of_path.rs`.
 
 ## Cost

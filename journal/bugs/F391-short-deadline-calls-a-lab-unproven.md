@@ -20,7 +20,7 @@ The gateway waits at most three times as long as a read usually takes, and not a
 
 ## Tests
 
-In `crates/search/tests/changing_pins.rs`, `a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read` and the test after it have the second search.
+In `crates/search/tests/search/changing_pins/`, `a_lab_that_could_not_vouch_is_asked_alone_once_the_directory_has_been_read` and the test after it have the second search.
 `a_late_read_counts_only_if_it_began_after_it_was_wanted` has the wait. They test code that is new. `checks/probes/coverage/short_deadline_calls_a_lab_unproven.py` is the tester's script, which fails without the fix.
 
 ## Cost

@@ -31,7 +31,7 @@ Two other ways were weighed, and not built:
 
 ## Tests
 
-`crates/lab/tests/notices.rs`, `crates/directory/src/tests/notices.rs` and `crates/node/src/aggregator/notice_tests.rs`. The simulations send no notices.
+`crates/lab/tests/lab/notices.rs`, `crates/directory/src/tests/notices.rs` and `crates/node/src/aggregator/notice_tests.rs`. The simulations send no notices.
 `checks/probes/removals/only_another_gateway_hears_of_a_retirement.py`, `checks/probes/removals/lab_that_was_told_of_a_retirement_still_gives_hits.py` and `checks/probes/removals/retirement_misses_a_cut_off_lab.py` pass.
 `checks/probes/removals/retirement_finds_its_way_to_a_cut_off_lab.py` has a restart of the directory, a mesh in which only another lab hears it, and a way through a peer. Only the probes test what a lab's node sends on.
 

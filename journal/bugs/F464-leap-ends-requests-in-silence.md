@@ -19,7 +19,7 @@ it marks the requests that it holds, and tells its parent whenever one of those 
 
 ## Tests
 
-`a_leaf_whose_clock_leaps_by_about_a_budget_tells_its_parent_too` in `search/tests/early_deadline.rs` fails without the fix.
+`a_leaf_whose_clock_leaps_by_about_a_budget_tells_its_parent_too` in `search/tests/search/early_deadline.rs` fails without the fix.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A leaf at work reads its clock every 50 ms. Of a longer gap, only 0.1 s now coun
 
 ## Tests
 
-`a_reply_that_waited_for_a_paused_leaf_shows_no_backlog` and `a_leaf_does_not_take_its_own_pause_for_its_labs_delay` in `search/tests/early_deadline.rs` fail without the fix.
+`a_reply_that_waited_for_a_paused_leaf_shows_no_backlog` and `a_leaf_does_not_take_its_own_pause_for_its_labs_delay` in `search/tests/search/early_deadline.rs` fail without the fix.
 `checks/probes/overload/woken_leaf_gets_batches_refused.py` passes, though it could also pass by chance before.
 
 ## Cost

@@ -18,7 +18,7 @@ A request that seems to have waited on its link for over 0.1 s is marked too. If
 
 ## Tests
 
-`a_leaf_tells_its_parent_of_a_request_that_came_just_after_a_leap_and_ran_out` in `search/tests/early_deadline.rs` fails without the fix.
+`a_leaf_tells_its_parent_of_a_request_that_came_just_after_a_leap_and_ran_out` in `search/tests/search/early_deadline.rs` fails without the fix.
 In `checks/probes/deadlines/request_after_a_leap_ends_in_silence.py`, all 9,340 batches were good over 30 leaps.
 
 ## Cost

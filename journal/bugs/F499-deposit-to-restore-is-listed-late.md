@@ -33,7 +33,7 @@ One more write at each start of a lab's node, before it can search. After a peer
 
 ## Tests
 
-`checks/probes/storage/late_record_is_missing_from_the_list.py`, unchanged, failed before the fix. `lab/tests/former_self.rs` holds a request up between two runs of the machine, and shows that a running node asks again. The lab's simulation runs the fence at every start.
+`checks/probes/storage/late_record_is_missing_from_the_list.py`, unchanged, failed before the fix. `lab/tests/lab/former_self.rs` holds a request up between two runs of the machine, and shows that a running node asks again. The lab's simulation runs the fence at every start.
 
 Tried by somebody who did not write it: the probe passes, and so do 60,000 new schedules of the simulation. Curators deposited at every node of labs of one to three while those were killed and the directory's count went back
 in restores. Each deposit got a receipt, and none moved ([two-histories.md](../two-histories.md)).

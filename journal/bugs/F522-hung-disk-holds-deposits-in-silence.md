@@ -19,7 +19,7 @@ Before an upload, a node waits at most 30 s for a peer to answer a comparison.
 
 ## Tests
 
-Those in `lab/src/storage/disk_watch.rs`, and `lab/tests/hung_peer.rs`. Only the probe shows that the node's handlers use the watch.
+Those in `lab/src/storage/disk_watch.rs`, and `lab/tests/lab/hung_peer.rs`. Only the probe shows that the node's handlers use the watch.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Each request in the window keeps the time that the leaf has lost since it left, 
 
 ## Tests
 
-`a_long_deadline_that_was_on_its_way_during_a_pause_shows_no_backlog` in `search/tests/early_deadline.rs` fails without the fix. So do
+`a_long_deadline_that_was_on_its_way_during_a_pause_shows_no_backlog` in `search/tests/search/early_deadline.rs` fails without the fix. So do
 `the_leafs_own_pause_passes_neither_for_a_thin_link_nor_for_a_queue` and `a_pong_counts_a_pause_once_whether_its_ping_left_before_or_after` in `leaf/holding/tests.rs`.
 The probe is `checks/probes/overload/woken_leaf_calls_idle_labs_overloaded.py`.
 

@@ -21,4 +21,4 @@ That replaces both checks of the era: on hinted retirements, and on unpublished 
 ## Tests
 
 - `an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone_back` stages the scene in 24 worlds of the lab's simulation, with no lucky seed.
-- `search/tests/renumbering.rs` has the same under `as_of`, and for a lab's word that arrives after the view has changed.
+- `search/tests/search/renumbering.rs` has the same under `as_of`, and for a lab's word that arrives after the view has changed.

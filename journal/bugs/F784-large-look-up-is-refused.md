@@ -17,4 +17,4 @@ Of those, 100 ns are what the gateway allows for sending the four bytes of JSON,
 
 ## Tests
 
-`the_more_forms_have_come_the_sooner_a_late_lab_is_given_up`, in `search/tests/large_lookups.rs`.
+`the_more_forms_have_come_the_sooner_a_late_lab_is_given_up`, in `search/tests/search/large_lookups.rs`.

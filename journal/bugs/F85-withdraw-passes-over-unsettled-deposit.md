@@ -19,7 +19,7 @@ if a digest is left over. A digest that the lab has really forgotten still only 
 
 ## Tests
 
-`a_confirmed_list_says_whether_any_node_may_hold_a_file_without_a_number` in `lab/tests/settling.rs`, and
+`a_confirmed_list_says_whether_any_node_may_hold_a_file_without_a_number` in `lab/tests/lab/settling.rs`, and
 `withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold` in `custody/withdrawing.rs`.
 
 ## Cost

@@ -16,7 +16,7 @@ A write that has not ended after 10 s is reported as one that failed is, at `/he
 
 ## Tests
 
-`a_write_of_the_policy_that_hangs_is_reported_until_it_ends`, in `lab/tests/policy.rs`.
+`a_write_of_the_policy_that_hangs_is_reported_until_it_ends`, in `lab/tests/lab/policy.rs`.
 
 ## Cost
 

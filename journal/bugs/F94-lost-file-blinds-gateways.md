@@ -23,7 +23,7 @@ To record the retirement without its number would have let the lab be searched w
 ## Tests
 
 `a_gateway_reads_on_without_the_one_lab_whose_retirement_waits_for_the_file` in `directory/tests/lost_files.rs`, and `a_lab_with_an_unplaced_retirement_is_missing_whatever_it_would_say` in
-`crates/search/tests/cut_off_gateway.rs`. `checks/probes/storage/lost_file_blinds_gateways.py` is the first scene.
+`crates/search/tests/search/cut_off_gateway.rs`. `checks/probes/storage/lost_file_blinds_gateways.py` is the first scene.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Each researcher has a model and a debt of their own. Only the counts over the qu
 
 ## Tests
 
-`no_guess_depends_on_another_researchers_scores` in `search/tests/guessing.rs`.
+`no_guess_depends_on_another_researchers_scores` in `search/tests/search/guessing.rs`.
 
 ## Cost
 

@@ -13,7 +13,7 @@ They were found by an independent reader of [the changed tests](../changed-tests
 | T5 | Most tests of tables skip the check of ions. No test has one run in two lost readings |
 | T6 | `whole_runs.rs` counts from 10 and 20 s, not 8. `congested_lines.rs` has wider lines, and asks for a quarter, not three quarters |
 | T7 | The test of F1332 begins at 2,350 ms, since it failed at 2,300 |
-| T8 | In `search/tests/guessing.rs`, a small batch's wait went from exactly 340 ms to at most 390, in 09e7e0ef |
+| T8 | In `search/tests/search/guessing.rs`, a small batch's wait went from exactly 340 ms to at most 390, in 09e7e0ef |
 | T9 | The promise check allows 412 during any fault at a lab, exit 3 of `retire`, and an empty context. It holds whole runs to no time |
 | T10 | Timing fails no short check, so CI does not hold the deadline there |
 | T11 | `plant-bugs` missed 3 of 35. Two plants or checkers were then changed, and nobody else read that |

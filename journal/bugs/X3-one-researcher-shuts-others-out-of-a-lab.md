@@ -29,7 +29,7 @@ One researcher kept within every limit, and from two fifths to all of another's 
 |---|---|---|
 | X3 | `a_count_with_long_contexts_goes_out_in_pieces` | `contexts_of_lookups_shut_others_out_of_a_lab.py` |
 | X6 | `a_filter_is_answered_without_a_look_at_any_context` | `changing_filters_shut_others_out_of_a_lab.py`, which did not always fail before the fix |
-| X9 | `search/tests/costly_requests.rs` | `lookups_of_sequences_fill_a_thin_link.py` |
+| X9 | `search/tests/search/costly_requests.rs` | `lookups_of_sequences_fill_a_thin_link.py` |
 | N8 | `a_thread_rests_only_on_a_busy_core_and_keeps_a_share_of_that`, for the rule alone | `costly_searches_hold_up_a_shared_machine.py` |
 | K40 | `labs_that_spend_their_rations_together_do_not_fill_the_uplink` | |
 
