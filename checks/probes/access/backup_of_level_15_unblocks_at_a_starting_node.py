@@ -25,7 +25,7 @@ with staged("--labs", 1, "--lab-replicas", 2, binary=os.environ["SPECTRAMESH_OLD
 
     def raise_level():
         until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0 or mesh.run("admin", "raise-level", "--yes").returncode == 0)
-        until("all are at level 16", lambda: all(metric(node, "level") == 16 for node in replicas + nodes))
+        until("all are at level 16", lambda: all(metric(node, "level") >= 16 for node in replicas + nodes))
         time.sleep(3)
 
     replicas, nodes = mesh.nodes("directory"), mesh.nodes("lab")

@@ -11,7 +11,7 @@ from checks.harness.verdict import need, until, within
 with staged("--labs", 1) as mesh:
     replica = mesh.nodes("directory")[1]
     snapshot = Path(replica["data_dir"]) / "snapshot"
-    until("it is at level 16", lambda: metric(replica, "level") == 16)
+    until("it is at level 16", lambda: metric(replica, "level") >= 16)
     until("a receipt", lambda: mesh.deposit(0, entry("PEPTIDEWWK")) == 201)
     before = snapshot.read_bytes() if snapshot.exists() else b""
     need("a withdrawal", mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0] in (200, 202, 204))

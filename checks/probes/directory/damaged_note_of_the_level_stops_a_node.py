@@ -9,7 +9,7 @@ from checks.harness.verdict import until, within
 
 with staged("--labs", 1) as mesh:
     replica = mesh.nodes("directory")[1]
-    until("it is at level 16", lambda: metric(replica, "level") == 16)
+    until("it is at level 16", lambda: metric(replica, "level") >= 16)
     crash(mesh, replica)
     if "control" not in sys.argv:
         (Path(replica["data_dir"]) / "level").write_text("56\n")

@@ -35,7 +35,7 @@ with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     for node in going_back:
         shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
         start(mesh, node)
-    until("all are at level 16", lambda: all(metric(node, "level") == 16 for node in going_back))
+    until("all are at level 16", lambda: all(metric(node, "level") >= 16 for node in going_back))
     until("B is saved", lambda: mesh.deposit(0, library([2]).encode()) == 201)
     status = mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0]
     print("DELETE of A's number:", status, "and B, sent again:", mesh.deposit(0, library([2]).encode()))

@@ -35,7 +35,7 @@ with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     until("C is saved", lambda: mesh.deposit(0, library([3]).encode()) == 201)
     for node in aggregators:
         start(mesh, node)
-    until("all are at level 16", lambda: all(metric(node, "level") == 16 for node in going_back))
+    until("all are at level 16", lambda: all(metric(node, "level") >= 16 for node in going_back))
     time.sleep(2)
     print("DELETE of A's number:", status := mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0])
 sys.exit(status == 200)

@@ -22,7 +22,7 @@ with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh, contextl
             until_healthy(node)
         if sys.argv[1:]:
             until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0)
-            until("the lab is at level 16", lambda: metric(mesh.nodes("lab")[0], "level") == 16)
+            until("the lab is at level 16", lambda: metric(mesh.nodes("lab")[0], "level") >= 16)
 
     def deposit(rows):
         Path("run.tsv").write_text("scan\tpeptide\tq-value\n" + "".join(f"{n + 1}\t{peptide_number(n)}\t0.001\n" for n in range(rows)))

@@ -24,6 +24,8 @@ impl Level {
     pub const FIRST: u16 = 15;
     /// That of release 0.4.
     pub const SECOND: u16 = 16;
+    /// That of release 0.5.
+    pub const THIRD: u16 = 17;
 
     /// The highest that the mesh is known to have reached. It may be beyond this release.
     pub fn heard(&self) -> u16 {

@@ -18,7 +18,7 @@ pub struct WireVersions {
 impl WireVersions {
     /// Raise `newest` when a release changes any message or file. A version may be dropped only a
     /// year after the next one was released, since labs may lag by so much.
-    pub const SPOKEN: WireVersions = WireVersions { oldest: 15, newest: 16 };
+    pub const SPOKEN: WireVersions = WireVersions { oldest: 15, newest: 17 };
 }
 
 impl fmt::Display for WireVersions {
