@@ -8,7 +8,7 @@ The lab's simulation found them among 480,000 new schedules. They are open and u
 |---|---|
 | 52027128 | The reading that has a receipt is lost. A lone node had lost disks, the directory was restored several times, and an operator had accepted losses and settled a dispute |
 | 52027912, 52028393 | An answer is not exact. The second is empty, as with [G34](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
-| 52057033 | A node ignores a decision that it heard |
+| 52057033 | Fixed. A node that refused a peer's records, having just given them up, also skipped that peer's policy, withdrawals and contexts |
 | 52029964 | A context is lost, as with [G37](G37-replacement-by-0-3-0-loses-its-given-context.md) |
 | 52034898, 52035139, 52056327 | The directory lacks a confirmed context, as with [G35](G35-late-write-brings-an-old-key-back.md) |
 

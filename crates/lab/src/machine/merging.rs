@@ -27,8 +27,14 @@ pub struct MergeOutcome {
     pub needs_read: bool,
 }
 
-pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> MergeOutcome {
-    let agreement = merge_records(inventory, theirs, turn);
+pub fn merge(
+    inventory: &mut Inventory,
+    theirs: &SyncMessage,
+    takes_records: bool,
+    turn: &mut Turn,
+) -> MergeOutcome {
+    let agreement =
+        if takes_records { merge_records(inventory, theirs, turn) } else { LedgerAgreement::Lacks };
     let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
     for &digest in theirs.withdrawn.iter().flatten() {
         needs_read |= inventory.withdraw(digest);

@@ -188,7 +188,7 @@ impl World {
         let is_routine = matches!(event, Event::Timer | Event::SyncRequested);
         let heard = match &event {
             Event::Compared(_, Ok((_, theirs))) | Event::Request(_, Request::Compare(theirs)) => {
-                theirs.decisions.clone()
+                Some((theirs.decisions.clone(), theirs.withdrawn.clone()))
             }
             _ => None,
         };
@@ -227,8 +227,13 @@ impl World {
             trace!(self, "node {id} -> {}", crate::files::abridge(&action));
             self.perform(id, action);
         }
-        if let Some((running, heard)) = self.nodes[id].running.as_ref().zip(heard) {
-            assert!(running.in_force.includes(&heard), "a node ignores a decision that it heard");
+        if let Some((running, (decisions, withdrawn))) = self.nodes[id].running.as_ref().zip(heard)
+        {
+            let has_decisions = decisions.is_none_or(|it| running.in_force.includes(&it));
+            assert!(has_decisions, "a node ignores a decision that it heard");
+            let has_withdrawals =
+                withdrawn.iter().flatten().all(|it| running.machine.is_withdrawn(it));
+            assert!(has_withdrawals, "a node ignores a withdrawal that it heard");
         }
         if has_changed {
             self.update_uplink(id);

@@ -10,12 +10,11 @@ use crate::machine::turn::Turn;
 
 /// Takes in a peer's question or its answer.
 pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -> LedgerAgreement {
-    if services.reconciler.awaits_better_than(&theirs.records, services.inventory.ledger()) {
-        return LedgerAgreement::Lacks;
-    }
+    let takes_records =
+        !services.reconciler.awaits_better_than(&theirs.records, services.inventory.ledger());
     let counts = |ledger: &Ledger| (ledger.count(), ledger.published());
     let before = counts(services.inventory.ledger());
-    let merged = merge(&mut services.inventory, theirs, turn);
+    let merged = merge(&mut services.inventory, theirs, takes_records, turn);
     if counts(services.inventory.ledger()) != before {
         services.reconciler.on_records(theirs.standing.numbered_in);
     }
