@@ -95,6 +95,16 @@ impl DirectoryClient {
         self.change_lab(LabChange::RecordSince(basis, deposit)).await
     }
 
+    /// Likewise, if the `condition` holds. It needs level 17.
+    pub async fn commit_deposit(
+        &self,
+        basis: RecordBasis,
+        condition: crate::CommitCondition,
+        deposit: NewDeposit,
+    ) -> Result<u32, DirectoryError> {
+        self.change_lab(LabChange::Commit(basis, condition, deposit)).await
+    }
+
     /// When this returns, no request that the lab's nodes sent before can still get a new number.
     pub async fn note_start(&self) -> Result<(), DirectoryError> {
         self.change_lab(LabChange::Start).await.map(drop)

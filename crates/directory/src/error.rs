@@ -38,6 +38,11 @@ pub enum DirectoryError {
          another name. If it is the same person, repeat the command with --replace"
     )]
     TakenName(String),
+    /// This and the next answer only a commit, and so no release before level 17.
+    #[error("the lab's deposits have changed since the upload was judged; try again")]
+    Outdated,
+    #[error("the deposit that was to be replaced has been withdrawn or kept meanwhile")]
+    CalledOff,
 }
 
 impl DirectoryError {

@@ -27,6 +27,7 @@ impl Core {
                 LabChange::Record(_)
                 | LabChange::RecordAfter(..)
                 | LabChange::RecordSince(..)
+                | LabChange::Commit(..)
                 | LabChange::Start
                 | LabChange::Publish(_),
             ) => self.require_current().await?,

@@ -50,9 +50,13 @@ impl State {
         Ok(all.take(MAX_BARS_AT_ONCE).copied().collect())
     }
 
+    pub(super) fn bars(&self, id: LabId, digest: &[u8; 32]) -> bool {
+        self.bars.0.get(&id).is_some_and(|all| all.contains(digest))
+    }
+
     /// Each of a lab's nodes gives the same, and gives all again in a new era.
     pub(super) fn drop_known_bars(&self, id: LabId, digests: &mut Vec<[u8; 32]>) {
-        digests.retain(|digest| self.bars.0.get(&id).is_none_or(|all| !all.contains(digest)));
+        digests.retain(|digest| !self.bars(id, digest));
     }
 
     pub(super) fn bar(&mut self, id: LabId, digests: Vec<[u8; 32]>) -> Result<(), DirectoryError> {

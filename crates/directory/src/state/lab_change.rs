@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use net::Level;
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use super::rules::require;
-use super::{MAX_BARS_AT_ONCE, Outcome, State, VOLUME};
+use super::{CommitCondition, MAX_BARS_AT_ONCE, Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
     DirectoryError, Era, MAX_SEALED_CONTEXT, MAX_SEALED_NAME, NewDeposit, RecordedDeposit,
@@ -46,7 +47,8 @@ pub enum LabChange {
     /// The lab's disks have the numbers up to this one, and could give them back after a restore.
     /// So gateways may count those deposits.
     Publish(u32),
-    /// With the number up to which it publishes, before it confirms the lab.
+    /// With the number up to which it publishes, before it confirms the lab. From level 17 it
+    /// publishes and removes in one step, which is how a replacement takes over.
     Restore(Restoration, u32),
     /// As `Record`, from a node that knows the digest to be in none of the records that lead to this
     /// running hash. If a volume ends there, the directory reads only the later ones.
@@ -62,6 +64,8 @@ pub enum LabChange {
     RecordSince(RecordBasis, NewDeposit),
     /// Digests that the lab has withdrawn, for it to read again. Since level 16.
     Bar(Vec<[u8; 32]>),
+    /// As `RecordSince`, if the condition holds. Since level 17.
+    Commit(RecordBasis, CommitCondition, NewDeposit),
 }
 
 impl LabChange {
@@ -79,7 +83,8 @@ impl LabChange {
             }
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
-            | LabChange::RecordSince(_, deposit) => check(deposit),
+            | LabChange::RecordSince(_, deposit)
+            | LabChange::Commit(.., deposit) => check(deposit),
             LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }, _) => {
                 let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
                     && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
@@ -109,6 +114,7 @@ impl LabChange {
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
+            | LabChange::Commit(.., deposit)
             | LabChange::RecordAndPublish(deposit) => {
                 let context = deposit.name.0.len() - deposit.name.parts().0.len();
                 deposit.bins.size_in_use() + context
@@ -141,6 +147,7 @@ impl LabChange {
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
+            | LabChange::Commit(.., deposit)
             | LabChange::RecordAndPublish(deposit) => {
                 vec![(&deposit.digest, &mut deposit.name)]
             }
@@ -176,9 +183,12 @@ impl State {
                 *starts = starts.wrapping_add(1);
             }
             // As after a restart of the directory, a sender that still runs reads and asks again.
-            LabChange::RecordSince(basis, _) if basis.starts != self.starts_of(id) => {
+            LabChange::RecordSince(basis, _) | LabChange::Commit(basis, ..)
+                if basis.starts != self.starts_of(id) =>
+            {
                 return Err(DirectoryError::NewEra);
             }
+            LabChange::Commit(_, condition, deposit) => return self.commit(id, condition, deposit),
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit) => {
@@ -213,7 +223,7 @@ impl State {
         self.starts.get(&id).copied().unwrap_or(0)
     }
 
-    fn retire_own(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+    fn check_removal(&self, id: LabId, number: u32) -> Result<(), DirectoryError> {
         let retired = &self.labs[&id].retired_set;
         require(
             retired.len() < MAX_CHANGED || retired.contains(&number),
@@ -221,6 +231,11 @@ impl State {
                 "a lab may withdraw at most {MAX_CHANGED} deposits, and can then only leave"
             ),
         )?;
+        self.check_number(id, number)
+    }
+
+    fn retire_own(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+        self.check_removal(id, number)?;
         self.retire_deposit(id, number)
     }
 
@@ -230,15 +245,14 @@ impl State {
         Ok(())
     }
 
+    fn check_count(&self, id: LabId, count: u32) -> Result<(), DirectoryError> {
+        let is_recorded = count <= self.labs[&id].count();
+        require(is_recorded, format_args!("deposit {count} has not been recorded"))
+    }
+
     fn publish(&mut self, id: LabId, count: u32) -> Result<(), DirectoryError> {
-        let lab = &self.labs[&id];
-        require(count <= lab.count(), format_args!("deposit {count} has not been recorded"))?;
-        if count > lab.published {
-            self.change_lab(id, |lab| {
-                lab.published = count;
-                Bins::default()
-            });
-        }
+        self.check_count(id, count)?;
+        self.retire_and_publish(id, Vec::new(), count);
         Ok(())
     }
 
@@ -265,7 +279,16 @@ impl State {
                      {due}"
                 ),
             )?;
+            if due > lab.count() {
+                self.note_restored_record(id, due);
+            }
             self.record_deposit(id, deposit, published.is_none())?;
+        }
+        if self.level() >= Level::THIRD {
+            let (all, count) = ([&retired[..], &withdrawn].concat(), published.unwrap_or(0));
+            all.iter().try_for_each(|&number| self.check_removal(id, number))?;
+            self.check_count(id, count)?;
+            self.retire_and_publish(id, all, count);
         }
         retired.into_iter().try_for_each(|number| self.retire_own(id, number))?;
         withdrawn.into_iter().try_for_each(|number| self.withdraw(id, number))?;

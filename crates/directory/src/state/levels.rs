@@ -2,7 +2,7 @@
 
 use net::Level;
 
-use super::{Command, LabChange, State};
+use super::{Command, LabChange, RecordsChange, State};
 use crate::{DirectoryError, Revocation};
 
 impl Command {
@@ -11,6 +11,11 @@ impl Command {
     fn level(&self) -> u16 {
         match self {
             Command::ForLab { change: LabChange::Bar(_), .. } => Level::SECOND,
+            Command::ForLab { change: LabChange::Commit(..), .. }
+            | Command::ChangeRecords {
+                change: RecordsChange::ByLab(_, LabChange::Commit(..)),
+                ..
+            } => Level::THIRD,
             Command::RevokeAgain(all) => {
                 all.iter().map(Revocation::level).fold(Level::FIRST, u16::max)
             }

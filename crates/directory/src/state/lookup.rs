@@ -132,7 +132,8 @@ impl State {
                     digests.push(new.digest);
                 }
                 LabChange::RecordAfter(checked, new)
-                | LabChange::RecordSince(RecordBasis { checked, .. }, new) => {
+                | LabChange::RecordSince(RecordBasis { checked, .. }, new)
+                | LabChange::Commit(RecordBasis { checked, .. }, _, new) => {
                     digests.push(new.digest);
                     first_unchecked = deposits.volumes_up_to(checked);
                 }
