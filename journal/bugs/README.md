@@ -108,6 +108,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
+| W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |
 | X50 | [`lab watch --prefiltered` deposits the raw table if the filtered one accepts nothing](X50-empty-filtered-table-lets-the-raw-one-in.md) |
 | V20 | [Damage at the end of a snapshot keeps a replica from starting](V20-damaged-end-of-a-snapshot-stops-a-replica.md) |

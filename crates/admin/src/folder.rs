@@ -19,6 +19,7 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, NewLab, Replicas};
+use files::Access;
 use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, NetError, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
@@ -231,7 +232,8 @@ impl AdminFolder {
         {
             std::os::unix::fs::lchown(inner, Some(user), Some(group))?;
         }
-        Ok(net::replace_file_for(owner, path, text, mode)?)
+        let given = |(user, group)| Access::Given { mode, user, group };
+        Ok(net::replace_file_for(owner.map_or(Access::Mode(mode), given), path, text)?)
     }
 
     pub(crate) fn write_toml(&self, path: &Path, value: &impl Serialize) -> anyhow::Result<()> {

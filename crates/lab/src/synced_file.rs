@@ -1,6 +1,6 @@
 //! Reading and replacing the small files that a node saves now and then.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -18,8 +18,5 @@ pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
 /// Unlike [`net::replace_file`], this does not sync the folder, so the last save may be lost. That
 /// halves the waits for the disk on a machine that many labs share.
 pub fn replace(path: &Path, draft: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(draft)?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
-    fs::rename(draft, path)
+    files::replace_through(draft, path, |file| file.write_all(bytes)).map(drop)
 }

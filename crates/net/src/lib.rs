@@ -48,7 +48,7 @@ pub use connection_limit::raise_open_file_limit;
 pub use dual_clock::DualClockInstant;
 pub use endpoint::{Endpoint, Listener, TooOld};
 pub use error::{NetError, Result};
-pub use file::{remove_unfinished_copies, replace_file, replace_file_for};
+pub use file::{replace_file, replace_file_for};
 pub use identity::{Identity, MESH_HOST, Revoked, Role, Service};
 pub use level::Level;
 pub use metrics::{Histogram, Labels, Metrics};

@@ -172,7 +172,7 @@ impl NodeConfig {
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        std::fs::write(path, toml::to_string_pretty(self)?)
+        files::replace(path, toml::to_string_pretty(self)?.as_bytes(), files::Access::AsBefore)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use files::Access;
 use formats::{People, Person};
 
 use crate::Token;
@@ -69,14 +70,18 @@ impl TokenFile {
         let start = if self.before.is_empty() { HEADER } else { &self.before };
         let mut writer = csv::Writer::from_writer(Vec::from(start));
         self.added.iter().try_for_each(|row| writer.write_record(row))?;
-        Ok(net::replace_file(&self.path, &String::from_utf8(writer.into_inner()?)?, 0o600)?)
+        self.write(&String::from_utf8(writer.into_inner()?)?)
     }
 
     /// Removes the new tokens, which the directory has refused.
     pub fn take_back(&self) -> anyhow::Result<()> {
         match self.before.as_str() {
             "" => Ok(fs::remove_file(&self.path)?),
-            before => Ok(net::replace_file(&self.path, before, 0o600)?),
+            before => self.write(before),
         }
+    }
+
+    fn write(&self, text: &str) -> anyhow::Result<()> {
+        Ok(net::replace_file_for(Access::Secret, &self.path, text)?)
     }
 }

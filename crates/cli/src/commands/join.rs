@@ -139,5 +139,5 @@ fn save_token(file: &Path, token: &str) -> anyhow::Result<()> {
             found.is_file() && ["", token].contains(&std::fs::read_to_string(file)?.trim());
         ensure!(is_free, "{} is already there", file.display());
     }
-    Ok(net::replace_file(file, &format!("{token}\n"), 0o600)?)
+    Ok(net::replace_file_for(files::Access::Secret, file, &format!("{token}\n"))?)
 }

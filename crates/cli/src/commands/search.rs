@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use api::{Distinct, MAX_BATCH_SPECTRA, SearchRequest};
-use atomic_write_file::AtomicWriteFile;
 use client::report::{Format, Report};
 use client::run::Batches;
 use client::{Batch, Gateways, RunSummary};
+use files::{Access, Draft};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
@@ -156,8 +156,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
 }
 
-pub(super) fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {
-    AtomicWriteFile::open(path).with_context(|| format!("cannot write {}", path.display()))
+pub(super) fn draft_of(path: &Path) -> anyhow::Result<Draft> {
+    Draft::open(path, Access::AsBefore).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {

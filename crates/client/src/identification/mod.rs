@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, BufRead, BufWriter, Write};
 use std::path::Path;
 
+use ::files::{Access, Draft};
 use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, Status, Verdict};
-use atomic_write_file::AtomicWriteFile;
 use formats::Acquisition;
 use identify::{Occurrence, Proteins, peptide_key, sequence_of};
 use serde::{Deserialize, Serialize};
@@ -328,11 +328,10 @@ impl Identification {
         outputs.extend(optional.iter().filter(|it| it.0).map(|it| (it.1, it.2)));
         outputs::refuse_strangers(folder, outputs.iter().map(|it| it.0))?;
         let draft = |(file, write): (Output, Writer)| {
-            let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(file.name))?);
+            let mut out = BufWriter::new(Draft::open(&folder.join(file.name), Access::AsBefore)?);
             write(self, &mut out)?;
             let draft = out.into_inner()?;
-            // A full disk may show only now.
-            draft.sync_all().map(|()| draft)
+            draft.sync().map(|()| draft)
         };
         let drafts: Vec<_> = std::thread::scope(|threads| {
             let writing =
@@ -345,7 +344,7 @@ impl Identification {
                 file.remove_if_ours(folder)?;
             }
         }
-        drafts.into_iter().try_for_each(AtomicWriteFile::commit)
+        drafts.into_iter().try_for_each(Draft::commit)
     }
 
     fn write_variants(&self, out: &mut dyn Write) -> io::Result<()> {

@@ -122,7 +122,7 @@ pub fn remove_if_present(path: &Path) -> io::Result<()> {
 
 /// Replaces the file, durably and all at once. The result is positioned for appending.
 ///
-/// Unlike `atomic-write-file`, this gives the draft a fixed name on every file system. One that a
+/// Unlike [`files::replace`], this gives the draft a fixed name on every file system. One that a
 /// crash leaves may hold names that are to be erased, so it must be found again.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
     replace_through(&path.with_extension("draft"), path, bytes)
@@ -156,11 +156,8 @@ fn write_through(
     path: &Path,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<File> {
-    let mut file = File::create(draft)?;
-    fill(&mut file)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    sync_parent(path)?;
+    let file = files::replace_through(draft, path, fill)?;
+    sync_parent(&files::resolve(path)?)?;
     Ok(file)
 }
 

@@ -74,7 +74,7 @@ impl LedgerFile {
 
     /// They may hold the contexts of withdrawn deposits. Only for the node that has locked `data_dir`.
     pub fn erase_unfinished_copies(&self) {
-        if let Err(error) = net::remove_unfinished_copies(&self.path) {
+        if let Err(error) = files::remove_unfinished_copies(&self.path) {
             tracing::warn!(%error, "cannot delete the unfinished copies of the ledger, .ledger.*");
         }
     }

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Coverage, DepositContexts, Hit, SearchAnswer, SearchRequest, SpectrumResult};
-use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,7 +47,8 @@ impl State {
     /// Keeps other processes from the state at `path` until the result is dropped. The lock is on a
     /// file beside it, since saving replaces the state's own.
     pub fn lock(path: &Path) -> anyhow::Result<File> {
-        let beside = path.with_added_extension("lock");
+        let real = files::resolve(path).with_context(|| cannot_write(path))?;
+        let beside = real.with_added_extension("lock");
         let lock = File::options().append(true).create(true).open(&beside);
         let lock = lock.with_context(|| cannot_write(&beside))?;
         // Some network file systems have no locks, which is no reason to stop.
@@ -124,12 +124,8 @@ impl State {
 
     /// A crash leaves the old file or the new one.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let replace = || -> io::Result<()> {
-            let mut file = AtomicWriteFile::open(path)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
-            file.commit()
-        };
-        replace().with_context(|| cannot_write(path))
+        files::replace(path, &serde_json::to_vec(self)?, files::Access::AsBefore)
+            .with_context(|| cannot_write(path))
     }
 }
 

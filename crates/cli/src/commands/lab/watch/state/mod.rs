@@ -4,7 +4,7 @@
 mod earlier;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -171,14 +171,8 @@ pub fn read(path: &Path) -> io::Result<Option<String>> {
     }
 }
 
+/// A missing folder may be a share that is not mounted, so it is not made.
 pub fn write(path: &Path, text: &str) -> anyhow::Result<()> {
-    let path = std::path::absolute(path)?;
-    // A missing folder may be a share that is not mounted, and must not be made.
-    let folder = File::open(path.parent().context("it is not a file")?)?;
-    net::replace_file(&path, text, 0o644)?;
-    match folder.sync_all() {
-        // Some network shares cannot sync a folder.
-        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
-        synced => Ok(synced?),
-    }
+    files::replace(path, text.as_bytes(), files::Access::Mode(0o644))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
