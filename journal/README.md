@@ -19,6 +19,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [dialects.md](dialects.md) | Each engine's table declared, and its matches held against their masses and ions |
 | [lying-labs.md](lying-labs.md) | What a leaf can and cannot check about a lab |
 | [access.md](access.md) | A lab's policy and budgets, and what a permitted researcher can still learn |
+| [leaks-under-the-defaults.md](leaks-under-the-defaults.md) | Misspelt blocks, USIs, the summary and `/healthz`: what was mended, and what lost |
+| [replacing-files.md](replacing-files.md) | One rule for links, owners and modes |
 | [whole-runs.md](whole-runs.md) | Complete results from a mesh in which some lab is always stalled, and how a run is paced |
 | [python-on-rust.md](python-on-rust.md) | One reader and one client for the command and Python |
 | [page-on-rust.md](page-on-rust.md) | The web page runs the readers and the run client as WebAssembly |

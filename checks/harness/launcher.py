@@ -1,5 +1,6 @@
 """`spectramesh up`, and the mesh of a long run under load, whose nodes go by their names."""
 
+import functools
 import json
 import math
 import subprocess
@@ -32,7 +33,15 @@ def layout_in(folder: Path) -> dict[str, Any]:
     return dict(json.loads((folder / "mesh.json").read_text()))
 
 
+@functools.cache
+def knows_ahead(binary: str) -> bool:
+    return "--ahead" in subprocess.run([binary, "policy", "block", "--help"], capture_output=True, text=True).stdout
+
+
 def run(*arguments: object, binary: str = BINARY, **options: Any) -> Ended:
+    """Scenes block researchers before their first search. They get `--ahead`, so that exit 3 says only what a probe takes it to say."""
+    if arguments[:2] == ("policy", "block") and knows_ahead(binary):
+        arguments += ("--ahead",)
     return subprocess.run([binary, *map(str, arguments)], capture_output=True, text=True, **options)
 
 

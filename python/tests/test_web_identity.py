@@ -12,7 +12,7 @@ from test_web_runs import after_batches, page, run_of, saved  # noqa: F401
 def blocked_token(mesh):
     """That of a researcher whom lab-0000 declines."""
     token = max(mesh.run("admin", "add-researcher", "blocked-on-the-page").stdout.split(), key=len)
-    mesh.run("policy", "block", "blocked-on-the-page", "--lab", "lab-0000")
+    mesh.run("policy", "block", "blocked-on-the-page", "--ahead", "--lab", "lab-0000")
 
     def is_declined():
         status, answer = mesh.get(f"/v1/peptides?peptide=LVNELTEFAK&deadline_ms={PATIENT}", token)

@@ -56,4 +56,4 @@ pub use request::{
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
 };
 pub use retired::{MAX_LISTED_RETIREMENTS, RetiredList, RetiredRequest};
-pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow};
+pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow, SeenNames};

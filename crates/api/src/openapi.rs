@@ -11,8 +11,8 @@ use crate::{
     Departure, DepositList, DepositReceipt, Digest, DigestRequest, FileWithdrawal, HitPeaks,
     IdentifyAnswer, LabPolicy, LookupAnswer, LookupRequest, PeaksRequest, PolicyChange,
     PolicyVersion, Problem, QValuesAnswer, QValuesRequest, Renumbered, RenumberedRequest,
-    RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest, SequencesAnswer,
-    SequencesRequest, Withdrawal,
+    RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest, SeenNames,
+    SequencesAnswer, SequencesRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, accept_loss, leave, list_searches, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, accept_loss, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -296,6 +296,13 @@ fn leave() {}
     )
 )]
 fn list_searches() {}
+
+/// List the researchers and groups that the lab has seen.
+#[utoipa::path(get, path = "/v1/searches/names", tag = "lab", responses(
+    (status = 200, description = "The names in all days of this node's log.", body = SeenNames),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+))]
+fn seen_names() {}
 
 /// Show who may search the lab.
 #[utoipa::path(get, path = "/v1/policy", tag = "lab", responses(

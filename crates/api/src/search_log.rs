@@ -1,5 +1,7 @@
 //! What a lab tells its curators about who searched it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,6 +13,14 @@ pub struct SearchLog {
     #[serde(default)]
     pub daily_budget: u64,
     pub searchers: Vec<SearchLogRow>,
+}
+
+/// Everybody whom one node of a lab has in its log of searches, whether it answered them or not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SeenNames {
+    pub researchers: BTreeSet<String>,
+    /// The groups that those researchers were in when they searched.
+    pub groups: BTreeSet<String>,
 }
 
 /// One researcher on one day (UTC).

@@ -136,6 +136,10 @@ impl Lab {
         self.get(&format!("/v1/searches?days={days}")).await
     }
 
+    pub async fn seen_names(&self) -> Result<api::SeenNames, Error> {
+        self.get("/v1/searches/names").await
+    }
+
     pub async fn policy(&self) -> Result<LabPolicy, Error> {
         self.get("/v1/policy").await
     }

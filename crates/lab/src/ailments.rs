@@ -17,7 +17,7 @@ pub struct Ailment {
     pub cause: Cause,
     /// What the directory is told.
     pub summary: String,
-    /// For `/healthz`. That needs no token, so they give the numbers of deposits and not their names.
+    /// For `/healthz`. Every user of the machine can read that, so they give the numbers of deposits and not their names.
     pub details: Option<String>,
 }
 

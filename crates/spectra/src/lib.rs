@@ -14,6 +14,7 @@ mod provenance;
 pub mod score;
 mod sequence;
 mod spectrum;
+mod usi;
 
 pub use bins::Bins;
 pub use history::{History, HistoryHash};
@@ -25,6 +26,7 @@ pub use peaks::{MAX_PEAKS, MAX_POSITION, Peaks, Query};
 pub use provenance::{Provenance, Revision, ShortDigest, shorten};
 pub use sequence::{SequenceKey, residues};
 pub use spectrum::{Entry, InvalidSpectrum, Spectrum, precursor_key};
+pub use usi::is_public_usi;
 
 /// Rounds halves up, also below zero, where `f64::round` would round them down.
 #[inline]

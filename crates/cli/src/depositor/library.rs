@@ -1,4 +1,4 @@
-//! A library that the command converts, since a flag changes its peptides.
+//! A library that the command converts, since a flag changes its entries.
 
 use std::fs::File;
 use std::io::Seek;

@@ -94,6 +94,10 @@ pub struct Selection {
     // holds nothing but accepted matches. See journal/file-formats.md.
     #[arg(long, conflicts_with = "max_q")]
     prefiltered: bool,
+    /// Save no USI, so that no hit names its run. Without this, hits carry those of public
+    /// collections: PXD, RPXD, PXL, MSV and RMSV.
+    #[arg(long)]
+    no_usi: bool,
     #[command(flatten)]
     fixed: FixedModifications,
     #[command(flatten)]
@@ -147,7 +151,8 @@ impl Selection {
                 "warning: {name} is a library, so it is read without {flags}"
             )));
         }
-        if identifications.is_none() && fixed_modification.is_empty() && preset.is_none() {
+        let changes_entries = !fixed_modification.is_empty() || preset.is_some() || self.no_usi;
+        if identifications.is_none() && !changes_entries {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
             return Ok(Prepared {
@@ -177,7 +182,8 @@ impl Selection {
         let max_q = self.max_q()?.filter(|_| has_table).map(|max_q| format!("max-q={max_q}"));
         let fixed = self.fixed.fixed_modification.iter().map(|it| format!("fixed={}", it.text));
         let run = self.table.run.iter().map(|run| format!("run={run}"));
-        Ok(max_q.into_iter().chain(fixed).chain(run).collect())
+        let no_usi = self.no_usi.then(|| "no-usi".to_owned());
+        Ok(max_q.into_iter().chain(fixed).chain(run).chain(no_usi).collect())
     }
 
     /// Converts the files into the MGF that the lab gets in their place.
@@ -195,7 +201,8 @@ impl Selection {
         let sources = sources::digest(&inputs, &self.choices(table.is_some())?);
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
-        let mut rewritten = Rewritten::to(&file, self.skip_invalid);
+        let mut rewritten =
+            Rewritten { drops_usis: self.no_usi, ..Rewritten::to(&file, self.skip_invalid) };
         let (library, identified) = match table {
             Some(table) => (None, self.join(spectra, name, table, &mut rewritten)?),
             None => {
@@ -435,6 +442,7 @@ fn nothing_passes(run: &str, table: &Summary, max_q: Option<f64>) -> String {
 struct Rewritten<'a> {
     mgf: BufWriter<&'a File>,
     skip_invalid: bool,
+    drops_usis: bool,
     receipt: DepositReceipt,
     account: Vec<String>,
 }
@@ -442,12 +450,13 @@ struct Rewritten<'a> {
 impl<'a> Rewritten<'a> {
     fn to(file: &'a File, skip_invalid: bool) -> Self {
         let (receipt, account) = Default::default();
-        Self { mgf: BufWriter::new(file), skip_invalid, receipt, account }
+        Self { mgf: BufWriter::new(file), skip_invalid, drops_usis: false, receipt, account }
     }
 
     fn add(&mut self, item: Result<LibraryItem, Problem>) -> anyhow::Result<()> {
         match item {
-            Ok(LibraryItem::Entry(entry)) => {
+            Ok(LibraryItem::Entry(mut entry)) => {
+                entry.usi.take_if(|_| self.drops_usis);
                 formats::mgf::write_entry(&mut self.mgf, &entry)?;
                 self.receipt.spectra += 1;
             }

@@ -172,7 +172,7 @@ async fn an_empty_mount_point_does_not_let_everybody_in() {
     });
     let curator = lab.curator(LAB);
     curator.deposit(1).await;
-    assert!(curator.command("policy block ada").status().await.unwrap().success());
+    assert!(curator.command("policy block ada --ahead").status().await.unwrap().success());
 
     lab.reboot(LAB, |_| fs::remove_file(&policy).unwrap());
     eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
@@ -185,7 +185,7 @@ async fn a_lone_node_that_has_lost_its_policy_does_not_let_everybody_in() {
     let mut lab = Lab::of_nodes(1).await;
     let (policy, curator) = (lab.mesh.folder.node(LAB).join("policy.toml"), lab.curator(LAB));
     curator.deposit(1).await;
-    assert!(curator.command("policy block ada").status().await.unwrap().success());
+    assert!(curator.command("policy block ada --ahead").status().await.unwrap().success());
 
     lab.reboot(LAB, |_| fs::remove_file(&policy).unwrap());
     eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
@@ -202,7 +202,7 @@ async fn a_policy_that_is_left_behind_by_a_change_of_its_place_lets_nobody_in() 
     let plain = fs::read_to_string(&config).unwrap();
     let placed = plain.replace("[role.lab]", &format!("[role.lab]\npolicy_file = {other:?}"));
     curator.deposit(1).await;
-    assert!(curator.command("policy block ada").status().await.unwrap().success());
+    assert!(curator.command("policy block ada --ahead").status().await.unwrap().success());
 
     for (text, from, to) in [(placed, &usual, &other), (plain, &other, &usual)] {
         lab.reboot(LAB, |_| fs::write(&config, text).unwrap());

@@ -211,7 +211,7 @@ async fn a_block_outlasts_an_unrelated_change_at_a_node_that_missed_it() {
     let nodes =
         Vec::from_iter(federation.mesh.plan.nodes_of(0).iter().map(|node| node.name.clone()));
     federation.mesh.kill(&nodes[1]);
-    await_change(&federation, "block researcher-0000", 3, "").await;
+    await_change(&federation, "block researcher-0000 --ahead", 3, "").await;
     federation.mesh.kill(&nodes[0]);
     federation.mesh.restart(&nodes[1]).unwrap();
     await_change(&federation, "budget 500", 3, "").await;
@@ -259,7 +259,7 @@ async fn await_change(federation: &Federation, change: &str, code: i32, words: &
 #[tokio::test]
 async fn a_node_that_has_lost_a_block_is_ruled_out_of_no_search() {
     let (mut federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
-    await_change(&federation, "block researcher-0000", 0, "").await;
+    await_change(&federation, "block researcher-0000 --ahead", 0, "").await;
     federation.mesh.kill(LAB);
     std::fs::remove_file(federation.mesh.folder.node(LAB).join("policy.toml")).unwrap();
     std::fs::remove_file(federation.mesh.folder.data(LAB).join("has-policy")).unwrap();
@@ -280,7 +280,7 @@ async fn a_block_names_the_node_that_is_missing_from_the_peers() {
     let options = MeshOptions { labs: 1, lab_replicas: 2, ..Default::default() };
     let (mut federation, _) = guarded(options).await;
     let [first, second] = [0, 1].map(|nth| federation.mesh.plan.nodes_of(0)[nth].name.clone());
-    await_change(&federation, "block ada", 0, "").await;
+    await_change(&federation, "block ada --ahead", 0, "").await;
     for node in [&first, &second] {
         federation.mesh.kill(node);
         let path = federation.mesh.folder.config(node);
@@ -289,7 +289,7 @@ async fn a_block_names_the_node_that_is_missing_from_the_peers() {
         std::fs::write(path, config.to_string()).unwrap();
         federation.mesh.restart(node).unwrap();
     }
-    await_change(&federation, "block bo", 3, &format!("could not be told: {LAB}")).await;
+    await_change(&federation, "block bo --ahead", 3, &format!("could not be told: {LAB}")).await;
 }
 
 #[tokio::test]
@@ -307,4 +307,77 @@ async fn a_revoked_node_confirms_no_policy() {
     let (federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
     try_to_run(&federation, "admin revoke-certificate lab-0000");
     await_change(&federation, "trust ada", 1, "key has been revoked").await;
+}
+
+#[tokio::test]
+async fn a_block_of_a_name_that_the_lab_has_not_seen_is_saved_and_questioned() {
+    let (mut federation, search) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    run(&federation, "admin add-to-group clinic researcher-0000");
+    let nearest = "group clinik (did you mean group clinic?)";
+    eventually("the group", async || {
+        verdict(&federation, &search).await;
+        let output = try_to_run(&federation, "policy block --group clinik --lab lab-0000");
+        let is_offered = String::from_utf8_lossy(&output.stderr).contains(nearest);
+        (output.status.code() == Some(3) && is_offered).then_some(()).ok_or(format!("{output:?}"))
+    })
+    .await;
+    federation.mesh.kill(LAB);
+    federation.mesh.restart(LAB).unwrap();
+    await_change(&federation, "block Researcher-000", 3, "mean researcher researcher-0000?").await;
+    await_change(&federation, "block clinic", 3, "did you mean group clinic?").await;
+    assert!(run(&federation, "policy --lab lab-0000").contains("Researcher-000 "));
+    assert_eq!(verdict(&federation, &search).await, None);
+
+    await_change(&federation, "block newcomer --ahead", 0, "").await;
+    await_change(&federation, "block researcher-0000 --group clinic", 0, "").await;
+    assert_eq!(verdict(&federation, &search).await, Some(DeclineCause::Access));
+}
+
+#[tokio::test]
+async fn a_researcher_whose_budget_is_spent_cannot_test_guesses_against_the_summary() {
+    keep_clear_of_midnight().await;
+    let set = vec!["lab.daily_budget=90".to_owned()];
+    let (federation, right) = guarded(MeshOptions { labs: 1, set, ..Default::default() }).await;
+    let guess = |peaks: &[f64]| {
+        let spectra = vec![request(spectrum(500.0, peaks)).spectra.remove(0); 100];
+        SearchRequest { spectra, min_score: Some(0.9), ..right.clone() }
+    };
+    let wrong = guess(&PEAKS.map(|mz| mz + 33.0));
+    await_verdict(&federation, &wrong, None).await;
+    assert_eq!(verdict(&federation, &guess(&PEAKS)).await, Some(DeclineCause::Budget));
+    await_verdict(&federation, &wrong, Some(DeclineCause::Budget)).await;
+}
+
+#[tokio::test]
+async fn a_block_reaches_a_policy_file_behind_a_link() {
+    let (federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    await_change(&federation, "block ada --ahead", 0, "").await;
+    let disk = tempfile::tempdir_in(federation.mesh.folder.path()).unwrap();
+    let link = federation.mesh.folder.node(LAB).join("policy.toml");
+    let kept = disk.path().join("kept.toml");
+    std::fs::rename(&link, &kept).unwrap();
+    std::os::unix::fs::symlink(&kept, &link).unwrap();
+    await_change(&federation, "block mallory --ahead", 0, "").await;
+    assert!(link.is_symlink() && std::fs::read_to_string(kept).unwrap().contains("mallory"));
+}
+
+#[tokio::test]
+async fn only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so() {
+    let (federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    let cases = [
+        ("PXD000001", "", true),
+        ("USI000000", "", false),
+        ("ward-7", "", false),
+        ("PXD000002", " --no-usi", false),
+    ];
+    for (nth, (collection, flag, leaves)) in (2..).zip(cases) {
+        let measured = spectrum(600.0 + f64::from(nth), &PEAKS.map(|mz| mz + f64::from(nth)));
+        let usi = format!("mzspec:{collection}:patient-17:scan:1");
+        let mgf = String::from_utf8(library("PEPTIDEK", measured.clone()).to_mgf()).unwrap();
+        let titled = mgf.replacen("SEQ=", &format!("TITLE={usi}\nSEQ="), 1);
+        std::fs::write(federation.mesh.folder.path().join("titled.mgf"), titled).unwrap();
+        run(&federation, &format!("deposit titled.mgf --lab {LAB}{flag}"));
+        let answer = federation.search_through(&request(measured), &[nth]).await;
+        assert_eq!(answer.results[0].hits[0].usi, leaves.then_some(usi));
+    }
 }

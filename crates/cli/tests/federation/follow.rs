@@ -69,7 +69,8 @@ async fn await_counts(federation: &Federation, counts: &[u32]) {
 async fn each_match_is_printed_once_and_an_absent_labs_when_it_is_back() {
     keep_clear_of_midnight().await;
     let mut federation = start(MeshOptions { labs: 2, guarded: true, ..Default::default() }).await;
-    let policy = command(&federation, "policy block nobody --lab lab-0000").output().await.unwrap();
+    let policy =
+        command(&federation, "policy block nobody --ahead --lab lab-0000").output().await.unwrap();
     assert!(policy.status.success(), "{policy:?}");
     federation.deposit(0, library(WANTED[0], "first")).await;
     await_counts(&federation, &[1, 0]).await;

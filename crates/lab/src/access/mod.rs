@@ -53,6 +53,8 @@ pub struct AccessStore {
     guard: watch::Sender<GuardedSearches>,
     /// As [`Budgets::urgent_revision`].
     urgent_revision: watch::Sender<u64>,
+    /// As [`Budgets::has_declined`].
+    has_declined: watch::Sender<bool>,
 }
 
 /// Each is saved by itself, so that a disk which hangs holds up no other.
@@ -98,6 +100,7 @@ impl AccessStore {
                 saved_revision: Mutex::new(budgets.revision()),
             }),
             urgent_revision: watch::Sender::new(budgets.urgent_revision()),
+            has_declined: watch::Sender::new(false),
             guard: watch::Sender::new(policy.guard()),
             access: Mutex::new(Access { policy, budgets }),
         }))
@@ -106,6 +109,7 @@ impl AccessStore {
     /// Lends today's state, and sees to it that what `work` charges is saved and passed on.
     pub fn with<T>(&self, work: impl FnOnce(&mut Access) -> T) -> T {
         let mut access = self.access.lock();
+        let had_declined = access.budgets.has_declined();
         access.budgets.set_day(today());
         let before = access.budgets.revision();
         let outcome = work(&mut access);
@@ -114,6 +118,9 @@ impl AccessStore {
         }
         if access.budgets.urgent_revision() > before {
             self.urgent_revision.send_replace(access.budgets.urgent_revision());
+        }
+        if access.budgets.has_declined() != had_declined {
+            self.has_declined.send_replace(!had_declined);
         }
         outcome
     }
@@ -129,6 +136,11 @@ impl AccessStore {
 
     pub fn watch_guard(&self) -> watch::Receiver<GuardedSearches> {
         self.guard.subscribe()
+    }
+
+    /// Whether somebody's budget has run out today.
+    pub fn watch_spent_budgets(&self) -> watch::Receiver<bool> {
+        self.has_declined.subscribe()
     }
 
     /// Puts decisions in force that have been saved.

@@ -54,6 +54,7 @@ pub fn router(
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/removals", get(deposits::removals))
         .route("/v1/searches", get(searches::list))
+        .route("/v1/searches/names", get(searches::names))
         .route("/v1/uploads/{name}", get(deposits::progress))
         .route("/v1/policy", get(policy::show).patch(policy::change).layer(Extension(is_revoked)))
         .route("/v1/policy/version", get(policy::version))

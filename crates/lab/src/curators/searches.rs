@@ -1,8 +1,8 @@
-//! `GET /v1/searches`: who has searched the lab.
+//! `GET /v1/searches` and `GET /v1/searches/names`: who has searched the lab.
 
 use std::sync::Arc;
 
-use api::{Problem, SearchLog};
+use api::{Problem, SearchLog, SeenNames};
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -29,12 +29,23 @@ pub async fn list(
     let _turn = api.parsers.acquire().await;
     let (lab, searches, access) = (api.lab.clone(), api.searches.clone(), api.access.clone());
     let answer = move |_: &_| {
-        let mut searchers = searches.read(days).map_err(|error| {
-            Problem::unavailable(format!("the node cannot read its log of searches: {error}"))
-        })?;
+        let mut searchers = searches.read(days).map_err(unreadable)?;
         access.fill_in_todays_use(&mut searchers);
         let daily_budget = access.with(|access| access.budgets.limit);
         Ok(Json(SearchLog { lab, daily_budget, searchers }).into_response())
     };
     api.driver.storage().blocking(answer).await
+}
+
+pub async fn names(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<SeenNames>, Problem> {
+    api.authorize(&headers)?;
+    let searches = api.searches.clone();
+    api.driver.storage().blocking(move |_| searches.names().map(Json).map_err(unreadable)).await
+}
+
+fn unreadable(error: std::io::Error) -> Problem {
+    Problem::unavailable(format!("the node cannot read its log of searches: {error}"))
 }

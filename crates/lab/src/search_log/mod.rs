@@ -4,70 +4,54 @@
 //! before it reached any sensible bound. A batch only adds to its row in memory. The rows are
 //! saved and synced once a minute, and no search waits for that: a crash costs the last minute.
 
+mod day;
 mod days;
 mod row;
 
-use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
-use api::SearchLogRow;
+use api::{SearchLogRow, SeenNames};
 use compact_str::CompactString;
 use search::{Decline, LogEntry};
-use serde::{Deserialize, Serialize};
 use spectra::SearchOptions;
 use tokio::sync::Notify;
 
+use self::day::Day;
 use self::days::Days;
-use self::row::{DefaultOptionsBatch, Row, RowOfFormat1};
+use self::row::{DefaultOptionsBatch, Row};
 use crate::synced_file;
 
-const VERSION: u8 = 2;
 const DAYS_KEPT: u32 = 90;
-const MAX_ROWS: usize = 10_000;
-const MAX_NAME_BYTES: usize = 128;
-/// Stands for all researchers of a day beyond [`MAX_ROWS`].
-const OTHERS: &str = "(others)";
 /// Five seconds of a full mesh.
 const MAX_PENDING: usize = 2048;
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
-#[derive(Default, Serialize, Deserialize)]
-struct Rows(HashMap<CompactString, Row>);
-
-impl Rows {
-    fn add(&mut self, researcher: &str, more: Row) {
-        let researcher = &researcher[..researcher.floor_char_boundary(MAX_NAME_BYTES)];
-        let has_room = self.0.len() < MAX_ROWS || researcher == OTHERS;
-        match self.0.get_mut(researcher) {
-            Some(row) => row.add(more),
-            None if has_room => drop(self.0.insert(researcher.into(), more)),
-            None => self.add(OTHERS, more),
-        }
-    }
-}
-
 /// What has been noted since the last save.
 #[derive(Default)]
 struct Unsaved {
     /// By day. It holds more than one only around midnight, or when the clock jumps.
-    days: Vec<(u64, Rows)>,
+    days: Vec<(u64, Day)>,
     /// These go into their rows many at a time. One by one, each would find its row out of the
     /// processor's cache.
     pending: Vec<(CompactString, DefaultOptionsBatch)>,
 }
 
 impl Unsaved {
-    fn add(&mut self, time: u64, researcher: &str, row: Row) {
+    fn day_of(&mut self, time: u64) -> &mut Day {
         let today = time / SECONDS_PER_DAY;
         let place = self.days.iter().position(|(day, _)| *day == today).unwrap_or_else(|| {
-            self.days.push((today, Rows::default()));
+            self.days.push((today, Day::default()));
             self.days.len() - 1
         });
-        self.days[place].1.add(researcher, row);
+        &mut self.days[place].1
+    }
+
+    fn add(&mut self, time: u64, researcher: &str, row: Row) {
+        self.day_of(time).add(researcher, row);
     }
 
     fn add_pending(&mut self) {
@@ -79,9 +63,9 @@ impl Unsaved {
     }
 
     /// Keeps rows that could not be saved for the next try, unless that has gone on for months.
-    fn put_back(&mut self, day: u64, rows: Rows) {
+    fn put_back(&mut self, day: u64, rows: Day) {
         if self.days.len() < DAYS_KEPT as usize {
-            rows.0.into_iter().for_each(|(name, row)| self.add(day * SECONDS_PER_DAY, &name, row));
+            self.day_of(day * SECONDS_PER_DAY).merge(&rows);
         }
     }
 
@@ -124,6 +108,7 @@ impl SearchLog {
         let was_empty = unsaved.is_empty();
         for entry in batches {
             let researcher = &entry.params.researcher;
+            entry.params.groups.iter().for_each(|group| unsaved.day_of(time).add_group(group));
             match DefaultOptionsBatch::of(time, entry, &self.default_options) {
                 Some(batch) => unsaved.pending.push((researcher.clone(), batch)),
                 None => {
@@ -172,12 +157,12 @@ impl SearchLog {
         }
     }
 
-    fn add_to_file(&self, day: u64, more: &Rows) -> io::Result<()> {
+    fn add_to_file(&self, day: u64, more: &Day) -> io::Result<()> {
         let days = Days::in_folder(&self.folder)?;
         let path = days.path_of(day);
-        let mut rows = read_rows(&path)?;
-        more.0.iter().for_each(|(researcher, row)| rows.add(researcher, row.clone()));
-        let bytes = postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?;
+        let mut rows = Day::read(&path)?;
+        rows.merge(more);
+        let bytes = rows.to_bytes()?;
         fs::create_dir_all(&self.folder)?;
         days.make_latest(day)?;
         synced_file::replace(&path, &self.folder.join("draft"), &bytes)
@@ -195,28 +180,24 @@ impl SearchLog {
         self.save();
         let mut searchers = Vec::new();
         for path in Days::in_folder(&self.folder)?.latest_first().take(days as usize) {
-            let rows = read_rows(&path)?.0.into_iter();
+            let rows = Day::read(&path)?.rows.into_iter();
             searchers.extend(rows.map(|(researcher, row)| row.describe(researcher.into())));
         }
         searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
         Ok(searchers)
     }
-}
 
-/// An error may pass, so a day that gives one must not be replaced.
-fn read_rows(path: &Path) -> io::Result<Rows> {
-    let Some(bytes) = synced_file::read(path)? else { return Ok(Rows::default()) };
-    let rows = match bytes.split_first() {
-        Some((&VERSION, body)) => postcard::from_bytes(body).ok(),
-        Some((1, body)) => postcard::from_bytes::<Vec<(CompactString, RowOfFormat1)>>(body)
-            .ok()
-            .map(|rows| Rows(rows.into_iter().map(|(name, row)| (name, row.into())).collect())),
-        _ => None,
-    };
-    Ok(rows.unwrap_or_else(|| {
-        tracing::warn!(?path, "a day of the search log is corrupt or of a later format");
-        Rows::default()
-    }))
+    /// Everybody in the log. Blocks.
+    pub fn names(&self) -> io::Result<SeenNames> {
+        self.save();
+        let mut names = SeenNames::default();
+        for path in Days::in_folder(&self.folder)?.latest_first() {
+            let Day { rows, groups } = Day::read(&path)?;
+            names.researchers.extend(rows.into_keys().map(String::from));
+            names.groups.extend(groups.into_iter().map(String::from));
+        }
+        Ok(names)
+    }
 }
 
 fn now() -> u64 {
@@ -227,6 +208,7 @@ fn now() -> u64 {
 mod tests {
     use search::BatchParams;
 
+    use super::day::MAX_ROWS;
     use super::*;
 
     fn note(log: &SearchLog, time: u64, researcher: &str, spectra: u32) {

@@ -51,6 +51,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Resul
     let mut searchable = lab.driver.searchable();
     let _ = timeout(WAIT_FOR_POLICY, searchable.wait_for(|it| !it.may_lack_policy)).await;
     let mut guards = lab.access.watch_guard();
+    let (mut spent_budgets, mut has_summary) = (lab.access.watch_spent_budgets(), false);
     let (mut published, mut published_in, mut offered) = (None, None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
     loop {
@@ -68,6 +69,15 @@ async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Resul
             // The leaf rules nothing out in this era until it has the whole outline again.
             (published, most_published) = (None, None);
         }
+        // A leaf rules the lab out by its summary, and asks it otherwise. Whoever the lab declines
+        // could tell the two apart, and so test guessed peptides with no budget.
+        let with_summary = !*spent_budgets.borrow_and_update()
+            && lab.publishes_summary
+            && may_see_summary
+            && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
+        if std::mem::replace(&mut has_summary, with_summary) != with_summary {
+            published = None;
+        }
         // It falls when the index is rebuilt, after which the numbers may mean other deposits.
         published = published.map(|published: u32| published.min(through));
         let has_news = |published: Option<u32>| published.is_none_or(|so_far| so_far < through);
@@ -78,9 +88,6 @@ async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Resul
             && (next_outline <= Instant::now() || !may_wait)
         {
             let (after, retired) = (published.unwrap_or(0), (retired.len() - hinted) as u32);
-            let with_summary = lab.publishes_summary
-                && may_see_summary
-                && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
             let frame = tokio::task::spawn_blocking(move || {
                 let outline = Box::new(snapshot.outline(after, with_summary)?);
                 let outline = Up::Outline { era, after, through, retired, outline };
@@ -108,6 +115,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, link: Uplink) -> anyhow::Resul
         tokio::select! {
             changed = searchable.changed() => changed?,
             changed = guards.changed() => changed?,
+            changed = spent_budgets.changed() => changed?,
             changed = choice.changed() => changed?,
             () = sleep_until(next_outline.into()), if era.is_some() && has_news(published) => {}
         }

@@ -48,6 +48,7 @@ pub use self::outlet::Outlet;
 use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
 use self::shutdown::{BACKLOG_IS_EMPTY, Shutdown, TIME_TO_ACCEPT, TIME_TO_READ};
+use self::status::IsLocal;
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
 pub use self::timed_write::{check_all_timers, check_timer};
 pub use self::unsent::MemoryGuard;
@@ -174,9 +175,13 @@ impl HttpListener {
         let (identify, lapses) = (self.identify.clone(), self.lapses.clone());
         tokio::spawn(async move {
             let outlet = Outlet::of(&socket);
+            let is_own = |own: SocketAddr| own.ip() == from.ip();
+            let is_local =
+                from.ip().to_canonical().is_loopback() || socket.local_addr().is_ok_and(is_own);
             let (mut socket, arrival) = TimestampedStream::new(socket, lapses);
             let served = Served {
                 from,
+                is_local: IsLocal(is_local),
                 outlet,
                 arrival,
                 handshake: None,
@@ -224,6 +229,7 @@ impl Https {
 /// What the requests of one connection share.
 struct Served {
     from: SocketAddr,
+    is_local: IsLocal,
     outlet: Outlet,
     arrival: Arc<Mutex<Arrival>>,
     handshake: Option<Handshake>,
@@ -260,6 +266,7 @@ async fn serve_tls(
 async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: Served) {
     let Served {
         from,
+        is_local,
         outlet,
         arrival,
         handshake,
@@ -278,6 +285,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         }
         request.extensions_mut().insert(Disconnect(slot.evicted.clone()));
         request.extensions_mut().insert(ConnectInfo(from));
+        request.extensions_mut().insert(is_local);
         request.extensions_mut().insert(outlet);
         let (arrival, asked) = (*arrival.lock(), Moment::now());
         let previous = previous_arrival.lock().replace(arrival.0);

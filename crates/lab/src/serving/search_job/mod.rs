@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use search::{
     Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, relative_cost,
 };
-use spectra::{HitRef, SearchOptions};
+use spectra::{HitRef, SearchOptions, is_public_usi};
 
 use super::cancellation::Cancellations;
 use super::capacity_report::Effort;
@@ -282,7 +282,8 @@ impl SearchJob {
                 let (owner, lab, number) = owners[entry];
                 let context = filter.as_ref().map_or("", |_| contexts.get(hit.deposit).for_a_hit());
                 let hits = found.of(owner as usize);
-                hits.push_with_context(number, HitRef { lab, ..hit }, context.as_bytes());
+                let usi = if is_public_usi(hit.usi) { hit.usi } else { &[] };
+                hits.push_with_context(number, HitRef { lab, usi, ..hit }, context.as_bytes());
             },
         );
         if has_overrun || self.is_replaced.load(Relaxed) {

@@ -63,11 +63,17 @@ struct DailyAccounts {
     accounts: FxHashMap<CompactString, Account>,
     /// It counts towards [`PEERS_DAYS_KEPT`].
     is_a_peers: bool,
+    has_declined: bool,
 }
 
 impl DailyAccounts {
     fn new(number: u64) -> DailyAccounts {
-        DailyAccounts { number, accounts: FxHashMap::default(), is_a_peers: false }
+        DailyAccounts {
+            number,
+            accounts: FxHashMap::default(),
+            is_a_peers: false,
+            has_declined: false,
+        }
     }
 }
 
@@ -157,6 +163,11 @@ impl Budgets {
         self.days.iter().position(|kept| kept.number == day)
     }
 
+    /// Whether this node has declined anybody for their budget today.
+    pub fn has_declined(&self) -> bool {
+        self.days[0].has_declined
+    }
+
     pub fn used(&self, researcher: &str) -> u64 {
         self.days[0].accounts.get(researcher).map_or(0, Account::used)
     }
@@ -195,6 +206,7 @@ impl Budgets {
         }
         let used = used.saturating_add(spectra.into());
         if used > self.limit {
+            self.days[0].has_declined = true;
             return Err(Decline::Budget);
         }
         let own = self.node;

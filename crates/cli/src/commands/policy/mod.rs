@@ -1,5 +1,7 @@
 //! `spectramesh policy`: who may search a lab, and with which options.
 
+mod unseen_names;
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
@@ -8,7 +10,7 @@ use api::{BlockSpread, LabPolicy, Permission, PolicyChange};
 
 use crate::depositor::LabChoice;
 
-/// The exit status when a change is saved, and some node may not have heard of it.
+/// The exit status when a change is saved, and may not yet keep out those whom it is meant for.
 const NOT_EVERYWHERE: u8 = 3;
 const UNRECORDED: &str = "the change is saved, but the directory has not noted it yet. Until it has, a \
                           node that is restored would follow the old policy. Repeat this command to check.";
@@ -42,7 +44,13 @@ enum Task {
     /// Answer their searches with any options, and with no budget.
     Trust(Who),
     /// Decline all their searches.
-    Block(Who),
+    Block {
+        #[command(flatten)]
+        who: Who,
+        /// Do not check that the lab has seen these names. A block is saved either way.
+        #[arg(long)]
+        ahead: bool,
+    },
     /// Remove their entries, so that their groups or the entry for everyone decide.
     Remove(Who),
     /// Set how many spectra a researcher who is not trusted may send the lab in a day.
@@ -79,11 +87,12 @@ impl Who {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let accepts_loss = matches!(arguments.task, Some(Task::AcceptLoss));
+    let checks_names = matches!(arguments.task, Some(Task::Block { ahead: false, .. }));
     let change = match arguments.task.unwrap_or(Task::Show) {
         Task::Show | Task::AcceptLoss => None,
         Task::Allow(who) => Some(who.get(Some(Permission::Standard))),
         Task::Trust(who) => Some(who.get(Some(Permission::Trusted))),
-        Task::Block(who) => Some(who.get(Some(Permission::Blocked))),
+        Task::Block { who, .. } => Some(who.get(Some(Permission::Blocked))),
         Task::Remove(who) => {
             ensure!(
                 !who.everyone,
@@ -101,6 +110,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None if accepts_loss => runtime.block_on(lab.accept_lost_policy())?,
         None => runtime.block_on(lab.policy())?,
     };
+    let unseen = change
+        .as_ref()
+        .filter(|_| checks_names)
+        .and_then(|change| runtime.block_on(unseen_names::warning(&lab, change)));
     // The change is saved, so a failure to ask only means that nobody can tell.
     let spread = change.is_some_and(|change| change.blocks_anyone()).then(|| {
         let unknown = BlockSpread { heard_by_all: false, unheard_nodes: Vec::new() };
@@ -112,6 +125,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print(&policy);
     }
     let warnings = [
+        unseen,
         of_unreached(&policy),
         spread.as_ref().and_then(of_unheard),
         policy.unrecorded.then(|| UNRECORDED.to_owned()),
