@@ -65,6 +65,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [founding.md](founding.md) | Founding a mesh from one file |
 | [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
 | [releasing-0.3.md](releasing-0.3.md) | The old guides against the new release, the old folders, the wheel, and what was not tried |
+| [dropping-0-3-0.md](dropping-0-3-0.md) | Ending twelve bugs by refusing an old release, and still opening its disks |
 | [levels.md](levels.md) | Rolling upgrades: where the level lives, the second build for CI, sample bytes, and the folders of old releases |
 | [wire-versions.md](wire-versions.md) | How two nodes agree on a version |
 

@@ -116,14 +116,9 @@ export function digestOf(token, request, signal) {
   return patiently(() => call("v1/digest", token, LONG_CALL_MS, { method: "POST", body: JSON.stringify(request), signal }), signal);
 }
 
-/** Lab to a mark of the deposits that the filter keeps there. A mesh below level 16 gives none. */
+/** Lab to a mark of the deposits that the filter keeps there. */
 export async function filterMarks(token, options, signal, as_of) {
   const { where, deadline_ms } = options;
   if (!where) return {};
-  try {
-    return (await patiently(() => inTime("v1/filter-marks", token, { spectra: [], where, deadline_ms, as_of }, signal), signal)).labs;
-  } catch (error) {
-    if (error.status === 400) return {};
-    throw error;
-  }
+  return (await patiently(() => inTime("v1/filter-marks", token, { spectra: [], where, deadline_ms, as_of }, signal), signal)).labs;
 }

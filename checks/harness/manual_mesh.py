@@ -57,6 +57,11 @@ class ManualMesh:
         self.stop(name)
         self.start(name)
 
+    def upgrade_stopped(self) -> None:
+        self.stop(*(names := list(self.running)))
+        self.binary = BINARY
+        self.start(*names)
+
     def kill_all(self) -> None:
         self.stop(*self.running, how=signal.SIGKILL)
 

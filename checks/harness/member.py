@@ -1,6 +1,6 @@
 """Speaks the protocol between nodes with a member's own key: mutual TLS, a greeting, and frames of postcard.
 
-It follows crates/net/src/{handshake,rpc}.rs and crates/directory/src/protocol.rs, and learns the version from the nodes.
+It follows crates/net/src/{handshake,rpc}.rs and crates/directory/src/protocol.rs, and takes the newest version of each node.
 """
 
 import socket
@@ -106,22 +106,15 @@ def credentials(folder: Path | str) -> ssl.SSLContext:
 class Link:
     """One connection. Everything raises OSError if the other end does not let this key in."""
 
-    version = 4
-
     def __init__(self, address: str, key: ssl.SSLContext, service: int, timeout: float = 10) -> None:
-        for _ in range(2):
-            plain = socket.create_connection(split(address), timeout)
-            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.socket, self.calls, ours = key.wrap_socket(plain), 0, Link.version
-            self.socket.sendall(struct.pack("<HHBB", ours, 2, service, 0))
-            Link.version, length = struct.unpack("<HH", self.read(4))
-            welcome = self.read(length)
-            if welcome[0] == 0:
-                return
+        plain = socket.create_connection(split(address), timeout)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket, self.calls = key.wrap_socket(plain), 0
+        self.socket.sendall(struct.pack("<HHBB", 0xFFFF, 2, service, 0))
+        welcome = self.read(struct.unpack("<HH", self.read(4))[1])
+        if welcome[0] != 0:
             self.close()
-            if Link.version == ours:
-                break
-        raise Refused(welcome[2:].decode(errors="replace"))
+            raise Refused(welcome[2:].decode(errors="replace"))
 
     def read(self, count: int) -> bytes:
         data = bytearray()

@@ -116,6 +116,16 @@ def start(mesh: Scene, node: Node, env: Mapping[str, str] | None = None, before:
     return process
 
 
+def upgrade_stopped(mesh: Scene, meanwhile: Callable[[], object] = lambda: None) -> None:
+    """Stops all nodes, and starts those that ran with today's binary. The others get it at their next start."""
+    stop(mesh, *(running := [node for node in mesh.layout["nodes"] if not is_gone(node["pid"])]))
+    meanwhile()
+    for node in mesh.layout["nodes"]:
+        node["argv"][0] = BINARY
+    for node in running:
+        start(mesh, node)
+
+
 def log_of(mesh: Scene, node: Node) -> str:
     return (mesh.folder / f"{node['name']}.restarted.log").read_text()
 

@@ -20,7 +20,7 @@ from .schedule import PLACES_PER_SET, Cores, run_all
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 LOGS = Path(os.environ.get("PROBE_LOGS", TARGET / "probes")).resolve()
-LAST_RELEASE = "124c1e1f"
+LAST_RELEASE = "bdb559a3"
 PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 900
 CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: []}
 LINES_SHOWN = 25
@@ -62,11 +62,13 @@ def control_of(job: Job) -> Job:
 
 def probe_jobs(chosen: list[tuple[Probe, bool]], is_each_alone: bool) -> Iterator[Job]:
     known = costs.read()
-    binaries = earlier.binaries({commit for probe, _ in chosen for commit in probe.earlier_commits}, TARGET / "earlier")
+    commits = {commit for probe, _ in chosen for commit in probe.earlier_commits}
+    binaries = earlier.binaries(commits and commits | {LAST_RELEASE}, TARGET / "earlier")
+    last = {"SPECTRAMESH_LAST": str(binaries.get(LAST_RELEASE, ""))}
     for probe, is_control in chosen:
         cost = known.get(probe.name, costs.Cost())
         places = PLACES_PER_SET if is_each_alone or not probe.shares_cores else cost.places
-        runs = {f"{probe.name}@{commit}": {"SPECTRAMESH_OLD": str(binaries.get(commit, ""))} for commit in probe.earlier_commits}
+        runs = {f"{probe.name}@{commit}": {"SPECTRAMESH_OLD": str(binaries.get(commit, "")), **last} for commit in probe.earlier_commits}
         for name, environment in (runs or {probe.name: {}}).items():
             job = Job(name, ",".join(probe.bugs), probe.command, cost.seconds, places, PROBE_LIMIT_S, probe.is_expected_to_fail, environment)
             yield control_of(job) if is_control else job

@@ -1,6 +1,6 @@
 # G37: A replacement at a node of 0.3.0 can get the old context in place of its own
 
-The lab's simulation found it among 800,000 new schedules (seed 41048428 of `they_do_so_too_if_runs_are_replaced`). It is open, no fix has been tried, and it has not been shown on real processes.
+The lab's simulation found it among 800,000 new schedules (seed 41048428 of `they_do_so_too_if_runs_are_replaced`).
 
 ## How it shows
 
@@ -13,6 +13,6 @@ A replacement without a mark inherits if the node knows no context of it, and ha
 
 Seed 52022092 shows it as a wrong answer to a filter, at bb07328e.
 
-## Tests
+## Since 0.5
 
-`a_node_that_has_missed_the_context_of_a_replacement_by_030_leaves_it_alone` is expected to fail.
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

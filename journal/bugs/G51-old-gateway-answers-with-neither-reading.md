@@ -1,6 +1,6 @@
 # G51: A gateway of 0.3.0 has G32, and nothing says so
 
-An independent tester of the fixes of replacements found it. It is open, and no fix has been tried.
+An independent tester of the fixes of replacements found it.
 
 **Promises.** BRIEF-2, BRIEF-4, SAVE-10 ("One of the two readings is searched at every moment"), UPGRADE-1.
 
@@ -14,6 +14,6 @@ But the README no longer lists G32, the changelog does not name it, and its jour
 
 **Mend.** Say that 0.3.0 has it until its gateways are upgraded, as the known issues do for other bugs of that release. `G51.py labs` is a real-process test of the fix beside old labs.
 
-## Tests
+## Since 0.5
 
-The probe `old_gateway_answers_with_neither_reading` is expected to fail, and its control to pass.
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

@@ -1,6 +1,6 @@
 # J4, J16: The readers of two releases disagree under one revision
 
-Both came from [correcting the readers between two levels](../readers-between-levels.md), and both are open. An independent tester of those fixes found J4. J16 is what [the fix of J6](J5-deposit-of-030-is-not-restored.md) left.
+Both came from [correcting the readers between two levels](../readers-between-levels.md), and J16 is open. J4 ended with [dropping 0.3.0](../dropping-0-3-0.md). An independent tester of those fixes found J4. J16 is what [the fix of J6](J5-deposit-of-030-is-not-restored.md) left.
 
 | Id | How it shows | Cause |
 |---|---|---|
@@ -15,8 +15,6 @@ Both came from [correcting the readers between two levels](../readers-between-le
 | Refuse the first replacement while the lab has an old node | The decoys would stay all the same, and a file that a new node deposited first could still be replaced by an old one |
 | Undo the readers' fixes | Every lab would go on saving decoys, which is worse |
 
-So a lab's nodes must all be upgraded before its deposits are replaced. One more `--replace` at a new node mends the deposit.
-
 ## Tests
 
-`old_node_brings_replaced_decoys_back.py` and `run_of_030_with_joined_tables_is_not_restored.py` are expected to fail.
+`run_of_030_with_joined_tables_is_not_restored.py` is expected to fail. `nodes_of_a_dropped_release_are_refused.py` shows that no node of 0.3.0 takes part in a lab.

@@ -1,6 +1,6 @@
 # K102: On a gateway's own thin line, a revocation waits behind a large sheet
 
-An independent tester of the keepers' fixes found it. Release 0.3.0 takes over 90 s. It is open.
+An independent tester of the keepers' fixes found it. Release 0.3.0 takes over 90 s.
 
 ## How it shows
 
@@ -10,6 +10,6 @@ At level 15, a gateway has 2 Mbit/s. After a sheet of 5,000, a revoked token get
 
 The revocation waits behind a page of 1.1 MB, and a second copy of that shares the line. The first form of [the fix of K93](K93-thin-line-beside-a-stopped-replica-keeps-a-token.md) asked all replicas at once, which took up to 31 s.
 
-## Tests
+## Since 0.5
 
-The probe `own_thin_line_carries_every_replicas_copy` is expected to fail, and its control to pass.
+No node serves at level 15 any more: see [dropping 0.3.0](../dropping-0-3-0.md). The probes `serving_mesh_at_level_15_is_refused` and `own_thin_line_carries_every_replicas_copy` show it.

@@ -22,7 +22,7 @@ At first one shared spectrum was enough, as it is for the watcher. The probe `ow
 
 ## Tests
 
-`the_command_is_asked_about_a_whole_copy_and_plain_http_is_not`, and the probes `copy_by_hand_is_a_second_deposit` and `old_client_doubles_a_run`.
+`the_command_is_asked_about_a_whole_copy_and_plain_http_is_not`, and the probes `copy_by_hand_is_a_second_deposit` and `commands_of_a_dropped_release_change_nothing`.
 
 ## What it cost, and what is left
 

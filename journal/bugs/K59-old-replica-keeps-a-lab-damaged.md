@@ -15,10 +15,10 @@ Gateways keep a loss until a record closes it. An old replica would store the ad
 After such a reply, the command reads the losses from the directory's changes (`directory/client/losses.rs`). `lab settle --accept-loss` names that command.
 The lab's `/healthz` no longer keeps a complaint that an old replica can neither confirm nor end.
 
-## Tests
-
-`an_administrator_finds_a_labs_losses_among_the_changes` tests the reading. Only the probe `old_replica_keeps_a_lab_damaged` has replicas of 0.3.0.
-
 ## What it cost
 
 Under such replicas, even a loss that was mended needs the administrator, and only the answers show it. The command reads the whole directory up to three times, and leaves one idle record for the lab.
+
+## Since 0.5
+
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

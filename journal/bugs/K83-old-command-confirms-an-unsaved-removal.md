@@ -15,7 +15,6 @@ Only the new command asked who had saved a removal.
 At level 16, a replica holds its reply to an older caller's removal until most keepers have saved it. After 2.5 s it answers with an error, which says that the removal is recorded and must be repeated with the new command.
 An old command that makes several calls stops at that one. Refusing old commands outright would have broken scripts in a sound mesh.
 
-## Tests
+## Since 0.5
 
-- `the_removal_of_an_old_command_fails_until_the_keepers_have_saved_it`, in `crates/directory/src/tests/keepers.rs`
-- `checks/probes/upgrades/old_command_confirms_an_unsaved_removal.py`
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

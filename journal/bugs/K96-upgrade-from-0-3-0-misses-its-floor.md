@@ -1,6 +1,6 @@
 # K96: An upgrade from 0.3.0 under load misses its floor of good batches
 
-The promise check showed it. It is open: we could repeat it only on cores that were full, and changed nothing in the system.
+The promise check showed it.
 
 ## How it shows
 
@@ -35,7 +35,6 @@ Each run had 10 to 27 uploads that a healthy lab failed, which the check prints 
 The releases have different readers, so this is the price of [F195](F195-number-given-to-a-second-reading.md). Each of those files had a receipt 0.3 s later.
 Over half of the refusals that we read give a wrong reason: that no other node answers or has room.
 
-## Tests
+## Since 0.5
 
-`.ci/rest` runs `python3 -m checks.promises --upgrade-from` through `checks/run --promises whole`: plain, with `--records` and with `--mishaps`. It expects none to fail.
-The plain run has withdrawals, a step back, `raise-level` and a lab that stays old. `--records` was added for sealed volumes, replacements and contexts, which it lacks.
+Nodes and administrators' commands of 0.3.0 can no longer connect, so this upgrade is no longer made under load. That from 0.4.0 is held to the same floor: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

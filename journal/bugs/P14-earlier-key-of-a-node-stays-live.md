@@ -16,5 +16,5 @@ A generation for each node of each lab would cover forgotten keys, and needs a n
 
 ## Tests
 
-`checks/probes/upgrades/machine_replaced_before_the_upgrade_speaks_for_its_lab.py` is expected to fail, and its control to pass. So are `forgotten_key_outlives_its_replacement` and `old_invitation_leaves_a_replaced_key_live`.
-Those two run at level 15, since from level 16 the fix of [K36](K36-node-forgets-a-block.md) stops the leak by which they tell that the key is live.
+`checks/probes/upgrades/machine_replaced_before_the_upgrade_speaks_for_its_lab.py` is expected to fail, and its control to pass. An invitation of 0.3.0 is now refused. `forgotten_key_outlives_its_replacement` passes, but only
+since the fix of [K36](K36-node-forgets-a-block.md) stops the leak by which they tell that the key is live.

@@ -15,8 +15,8 @@ Our first fix of P16 only changed the format. Its message then advised `--replac
 
 ## Tests
 
-[bugs.toml](../../checks/probes/bugs.toml) names the probes. In `cli/tests/operating/names.rs`: `without_replace_a_key_ends_only_in_its_own_folder`, `a_new_key_does_not_rename_a_node`, `an_earlier_registrar_cannot_read_a_replacement`,
-`an_earlier_releases_invitation_works_and_revokes_nothing`, `a_node_that_the_folder_has_forgotten_gets_a_new_key` and `an_invitation_whose_use_the_folder_has_forgotten_is_not_called_cancelled`.
+[bugs.toml](../../checks/probes/bugs.toml) names the probes. In `cli/tests/operating/names.rs`: `without_replace_a_key_ends_only_in_its_own_folder`, `a_new_key_does_not_rename_a_node`,
+`an_invitation_that_0_3_0_wrote_is_refused_and_replaces_no_key`, `a_node_that_the_folder_has_forgotten_gets_a_new_key` and `an_invitation_whose_use_the_folder_has_forgotten_is_not_called_cancelled`.
 Two tests there, and the probe `rejoining_forgets_a_block`, replaced a machine by the contact alone. They now pass `--replace`.
 
 ## Cost

@@ -16,7 +16,7 @@ Such an invitation has the format that 0.3.0 refuses, and `invite` says that the
 
 ## Tests
 
-`an_earlier_join_cannot_replace_an_unknown_node` in `cli/tests/operating/names.rs`, and the probe `replace_with_a_wrong_name_adds_a_node`.
+The `join` of 0.3.0 can no longer connect. The test is the probe `replace_with_a_wrong_name_adds_a_node`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # P82: At level 15, `join` and `check-removals` exit with 0 while the replaced machine still answers
 
-An independent tester of the fixes for `join` found it. It is a gap in [the fix of P70](P70-replaced-machine-is-covered-across-a-cut.md), and older than that fix. It is open, and no fix has been tried.
+An independent tester of the fixes for `join` found it. It is a gap in [the fix of P70](P70-replaced-machine-is-covered-across-a-cut.md), and older than that fix.
 
 **Promise.** guide/operating.md: a replaced machine cannot come back, or `join` warns. ACCESS-4, BRIEF-3.
 
@@ -14,6 +14,6 @@ But it is the leaf that refuses a lab's key. `await_revocation` in `admin/regist
 
 **Mend.** Below level 16, call a lab's revoked key settled only once the aggregators have heard too. Name them and exit with 3.
 
-## Tests
+## Since 0.5
 
-The probe `replaced_machine_answers_at_level_15` is expected to fail, and its control to pass.
+No node serves at level 15 any more: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `serving_mesh_at_level_15_is_refused` shows it.

@@ -28,10 +28,10 @@ We worked through two plainer ways, and built neither. Each would stop ordinary 
 The guard rests on the old command's timer, so one that is suspended during those 7 s may still read the list. A proxy must pass the `User-Agent` on.
 The bug is still open for a command that mixes numbers and digests, for the command of 0.2.0, and for `lab context N` of 0.3.0, which prints the deposit's name and can be undone. [U92](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) stands for those.
 
-## Tests
-
-`a_number_given_after_all_were_down_needs_its_digest_and_an_earlier_one_does_not` in `custody/renumbering.rs`, and the probe `old_withdraw_erases_another_deposit`.
-
 ## Cost
 
 At a lab with a number in doubt, `withdraw`, a correction by `lab context` and each file of `lab watch` take up to 7 s longer with the command of 0.3.0.
+
+## Since 0.5
+
+A lab now refuses every change that a command of 0.3.0 or earlier asks for, except a restoration: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `commands_of_a_dropped_release_change_nothing` shows it.

@@ -14,10 +14,10 @@ The command converts a run, and the old one repeats its mistake. `KnownFiles::re
 
 It is noted only if the current readers have read the files.
 
-## Tests
-
-The probe `old_command_ends_the_warning_about_a_misread_run`.
-
 ## Cost
 
 The warning stays until the curator upgrades the command.
+
+## Since 0.5
+
+A lab now refuses every change that a command of 0.3.0 or earlier asks for, except a restoration: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `commands_of_a_dropped_release_change_nothing` shows it.

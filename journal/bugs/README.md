@@ -12,7 +12,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O32 | [After a restore of the administrator's folder, `admin found` keeps a key for another host](O32-restored-found-keeps-a-key-for-another-host.md) |
 | O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files (G30's sibling, not cured by 3a1b8faf)](G50-refused-upload-gives-its-context-away.md) |
-| G51 | [A gateway of 0.3.0 has G32, and nothing says so](G51-old-gateway-answers-with-neither-reading.md) |
 | X51 | [A PIN whose ids are titles loses its decoys from the estimate if their ids are marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
 | X52 | [Percolator's right winner is left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |
 | G39 | [A few schedules of the simulation lose a reading or give an inexact answer](G39-rare-schedules-lose-a-reading.md) |
@@ -22,18 +21,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
 | G34 | [A deposit whose withdrawal is lost everywhere is counted, but not searched](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
 | G35 | [A late write puts the directory's copy of a context back under a lost key](G35-late-write-brings-an-old-key-back.md) |
-| G37 | [A replacement at a node of 0.3.0 can get the old context in place of its own](G37-replacement-by-0-3-0-loses-its-given-context.md) |
 | P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
-| Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
-| K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
-| K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
-| K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
-| Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | P58 | [A restored `log/` gives its files other deposits' numbers](P58-restored-log-takes-lost-numbers.md) |
@@ -42,7 +35,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P70 | [A lab that moved during a cut is still covered through its old machine](P70-replaced-machine-is-covered-across-a-cut.md) |
 | P80 | [A repeated `join` exits with 0 although the old key's revocation is not confirmed](P80-repeated-join-forgets-its-warning.md) |
-| P82 | [At level 15, `join` and `check-removals` exit with 0 while the replaced machine still answers](P82-replaced-machine-answers-at-level-15.md) |
 | X47 | [A replacement stays synthetic although its SDRF file says `not synthetic`](X47-replacement-stays-synthetic-against-its-sheet.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
@@ -60,15 +52,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
-| U90 | [A node of 0.3.0 that is set up later revives a run that was withdrawn at level 16](U90-late-old-node-revives-a-withdrawn-run.md) |
 | U91 | [A merged MGF and its runs are not always told apart, or known as one](U91-runs-of-a-merged-file-count-as-one.md) |
 | U96 | [A withdrawn wrong reading comes back once it has been corrected](U96-corrected-reading-comes-back.md) |
 | U97 | [A much stricter table doubles a live run](U97-stricter-table-doubles-a-run.md) |
 | U115 | [A stretch of a large live run is saved again unasked](U115-stretch-of-a-large-run-is-doubled.md) |
 | U116 | [Two commands that send one run at once, with different tables, double it](U116-two-tables-at-once-double-a-run.md) |
-| U92 | [After a restore, `withdraw DIGEST N --yes` of 0.3.0 still erases another deposit](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) |
-| U93 | [A second restart, before level 16 is given back, leaves numbers unguarded](U93-second-restart-leaves-numbers-unguarded.md) |
-| U94 | [The command of 0.3.0 revives a run that was recorded with its origin](U94-old-command-revives-a-run-with-an-origin.md) |
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
@@ -107,6 +95,18 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
+| G51 | [A gateway of 0.3.0 has G32, and nothing says so](G51-old-gateway-answers-with-neither-reading.md) |
+| G37 | [A replacement at a node of 0.3.0 can get the old context in place of its own](G37-replacement-by-0-3-0-loses-its-given-context.md) |
+| Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
+| K96 | [An upgrade from 0.3.0 under load misses its floor of good batches](K96-upgrade-from-0-3-0-misses-its-floor.md) |
+| K102 | [On a gateway's own thin line, a revocation waits behind a large sheet](K102-own-thin-line-carries-every-replicas-copy.md) |
+| K62 | [`lab settle` at a lab of 0.3.0 still drops a receipt in silence](K62-old-lab-settles-a-receipt-away.md) |
+| Z5 | [`withdraw` of 0.3.0 stops at a deposit that has been replaced](Z5-old-withdraw-stops-at-a-replaced-deposit.md) |
+| P82 | [At level 15, `join` and `check-removals` exit with 0 while the replaced machine still answers](P82-replaced-machine-answers-at-level-15.md) |
+| U90 | [A node of 0.3.0 that is set up later revives a run that was withdrawn at level 16](U90-late-old-node-revives-a-withdrawn-run.md) |
+| U92 | [After a restore, `withdraw DIGEST N --yes` of 0.3.0 still erases another deposit](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) |
+| U93 | [A second restart, before level 16 is given back, leaves numbers unguarded](U93-second-restart-leaves-numbers-unguarded.md) |
+| U94 | [The command of 0.3.0 revives a run that was recorded with its origin](U94-old-command-revives-a-run-with-an-origin.md) |
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |

@@ -31,7 +31,7 @@ In `crates/directory/src`:
 - `state/tests/determinism.rs` replays random logs with erased names, as made and as applied by either release. Without the fix it fails within 16 cases.
 - `tests/differing.rs` has the first scene on real replicas, a wrong leader, a wrong majority, and `raise-level`.
 
-The four scenes are probes. `mixed_replicas_skip_a_withdrawal` runs beside the real 0.3.0 in both directions. `split_directory_is_healed` splits a mesh with it, upgrades, and follows the steps.
+The four scenes are probes. `split_directory_is_healed` splits a mesh with the real 0.3.0, upgrades, and follows the steps.
 The promise check plays the scene under load, as the episode `sealed_records`. We have not seen it find S0: 0.3.0 exports no revision to compare, and two light runs with it broke no rule on results.
 
 ## What is left

@@ -17,6 +17,6 @@ A newer node publishes a replacement only with its context, and withdraws the ol
 
 Our first fix made an exception for a replacement that a newer node had accepted. But an abandoned upload leaves that mark for the very digest that a revival gets, so the simulation still showed the leak.
 
-## Tests
+## Since 0.5
 
-`a_revival_by_030_inherits_no_context` in the lab's simulation, and the probe `revival_inherits_a_withdrawn_context`.
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

@@ -21,3 +21,7 @@ The probe `block_is_unguarded_after_the_level_rises`. There is no quicker test, 
 ## What it cost
 
 One write for each lab that has marks, when the level rises. A node that is down or cut off at that time is guarded only once it is back.
+
+## Since 0.5
+
+No node serves at level 15, so this code went with [dropping 0.3.0](../dropping-0-3-0.md). The probe now stops the mesh for its upgrade.

@@ -17,7 +17,7 @@ Merely waiting for the level would have kept every lab out of a directory that b
 
 ## Tests
 
-The quick test is `a_backup_from_before_the_level_declines_no_bars_of_a_lab_that_knows_it`, and the probe is `backup_of_level_15_unblocks_at_a_starting_node`.
+The quick test is `a_disk_of_the_first_level_is_raised_before_its_era_ends`, and the probe is `backup_of_level_15_unblocks_at_a_starting_node`.
 
 ## Cost
 

@@ -22,4 +22,4 @@ U41 stays open for the deposits that are made without the origin.
 
 ## Tests
 
-`a_record_has_no_origin_while_its_node_can_go_back_to_030`, `a_record_has_no_origin_while_an_unheard_peer_may_run_030`, and the probe `step_back_revives_a_withdrawn_run`.
+No node can go back to 0.3.0 any more, so the guard is gone. The probe `step_back_revives_a_withdrawn_run` now steps back to 0.4.0.

@@ -11,7 +11,7 @@ At that node the same command exits with 0, and the withdrawn run is searched. A
 
 It is that of [U75](U75-step-back-revives-a-withdrawn-run.md): 0.3.0 compares all 16 bytes of `converted`. `may_record_origin` in `lab/curators/context.rs` can ask only about the nodes of today.
 
-## Why it is open
+## Why 0.4.0 left it open
 
 We worked through three ways, and built none.
 
@@ -23,6 +23,6 @@ We worked through three ways, and built none.
 
 Set a lab's nodes up with the new release once any of them has run it at level 16.
 
-## Tests
+## Since 0.5
 
-The probe `late_old_node_revives_a_withdrawn_run` is expected to fail, and its control to pass.
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

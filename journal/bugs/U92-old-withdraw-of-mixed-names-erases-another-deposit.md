@@ -11,10 +11,10 @@ The command of 0.2.0 did so with a plain `withdraw N --yes`, which was seen once
 
 The lab holds its list back for 7 s (`lab/curators/bare_numbers.rs`). The old command waits 15 s once any argument is a digest. The delay is only for a `User-Agent` of 0.3.
 
-## Why it is open
+## Why 0.4.0 left it open
 
 The lab gets the same requests as for a withdrawal by digest alone, which must go on working. Q9's page has the other ways that we worked through. Upgrade the command, or give it only digests.
 
-## Tests
+## Since 0.5
 
-The probe `old_withdraw_of_mixed_names_erases_another_deposit` is expected to fail, and its control to pass.
+A lab now refuses every change that a command of 0.3.0 or earlier asks for, except a restoration: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `commands_of_a_dropped_release_change_nothing` shows it.

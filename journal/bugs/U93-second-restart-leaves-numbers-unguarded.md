@@ -11,7 +11,7 @@ The aggregators return, and give level 16 back. A withdrawal by that number then
 
 `directory/state/number_doubts.rs` takes the counts of the latest era's end, which is no longer the restore.
 
-## Why it is open
+## Why 0.4.0 left it open
 
 The state cannot tell which of its eras began with the restore, and `Command::RevokeAgain` does not say how far its giver had followed. We worked through two ways, and built neither.
 
@@ -22,6 +22,6 @@ The state cannot tell which of its eras began with the restore, and `Command::Re
 
 Withdraw by digest after such a restore.
 
-## Tests
+## Since 0.5
 
-The probe `second_restart_leaves_numbers_unguarded` is expected to fail, and its control to pass.
+A recovery now raises an older log to level 16 before its era ends, so the restore itself puts the later numbers in doubt: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `second_restart_leaves_numbers_unguarded` shows it.

@@ -10,10 +10,10 @@ The new command deposits a run at level 16, and it is withdrawn. The command of 
 
 That command sends no `SpectraMesh-Converted-From`, so the lab has no origin to look up (`lab/curators/parse.rs`).
 
-## Why it is open
+## Why 0.4.0 left it open
 
 Nothing else in the upload names the run's file, and the withdrawn spectra are erased. To refuse every conversion of that command after a withdrawal would stop its ordinary work, so we did not build that. Upgrade the command.
 
-## Tests
+## Since 0.5
 
-The probe `old_command_revives_a_run_with_an_origin` is expected to fail, and its control to pass.
+A lab now refuses every change that a command of 0.3.0 or earlier asks for, except a restoration: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `commands_of_a_dropped_release_change_nothing` shows it.

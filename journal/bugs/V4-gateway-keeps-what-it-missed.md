@@ -31,3 +31,7 @@ It does so on connections of their own, joins the pages, and takes them in as on
 Each gateway reads the whole directory once more in an upgrade, and holds that in memory for a moment. At level 15 it makes one small call a second to each replica.
 
 A gateway can still be wrong for as long as such a replica of 0.3.0 runs, which is S0 in that release. So the guide still has the replicas upgraded first.
+
+## Since 0.5
+
+No node serves at level 15, so this code went with [dropping 0.3.0](../dropping-0-3-0.md). The probe now stops the mesh for its upgrade.

@@ -16,10 +16,10 @@ The tester saw a second way to that by reading. After a restart, a read that had
 A new node now marks every replacement that it accepts as `Meant`. The lab withdraws a barred record by itself only if it has that mark, which 0.3.0 never writes.
 It first reads the directory again, and publishes nothing meanwhile. Only a read that was taken into the ledger counts. A node that knows no era does not wait for another read, since the pass that confirms the lab would publish the record.
 
-## Tests
-
-The quick test is `a_record_that_follows_a_withdrawal_is_withdrawn_only_if_it_is_known_to_be_no_revival`, and the probe is `new_node_withdraws_a_revival_with_a_receipt`. The two changes about reads have no test of their own.
-
 ## Cost
 
 A new reading of the same files adds one more mark. A replacement that 0.3.0 accepted, and that is recorded just after a withdrawal, is searched. [S15](S15-replacements-after-a-lost-disk.md) has that, and the race that is left.
+
+## Since 0.5
+
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

@@ -1,6 +1,6 @@
 # Z5: `withdraw` of 0.3.0 stops at a deposit that has been replaced
 
-Found by an independent tester of replacements. It came from the fix of [K12](K12-withdrawal-leaves-the-replacement.md), and is open.
+Found by an independent tester of replacements. It came from the fix of [K12](K12-withdrawal-leaves-the-replacement.md).
 
 ## How it shows
 
@@ -16,6 +16,6 @@ The lab could answer 200 to a client that states version 0.3.0. But that client 
 So the lab would again confirm a withdrawal while the run is searched, which is K12 and is worse than a failure that says what to do.
 Withdrawing the replacement too would erase a deposit that the curator has not named.
 
-## Tests
+## Since 0.5
 
-The probe `old_withdraw_stops_at_a_replaced_deposit` is expected to fail, and its control to pass.
+A lab now refuses every change that a command of 0.3.0 or earlier asks for, except a restoration: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `commands_of_a_dropped_release_change_nothing` shows it.

@@ -18,10 +18,10 @@ While it waits for those words, the node refuses offers of that file.
 
 Waiting for every peer would never end, since each of two newer nodes would wait for the other's copy. Keeping every unmarked file would leave an abandoned upload of 0.3.0 on the disks for good.
 
-## Tests
-
-`the_copy_of_a_revival_stays_while_a_node_of_030_may_count_on_it` in the lab's simulation, and the probe `revival_gets_a_receipt_with_one_copy` with the real 0.3.0.
-
 ## Cost
 
 While a node of 0.3.0 is down or busy, a withdrawn run's unfinished replacement stays on its peers' disks. It is not searched.
+
+## Since 0.5
+
+Nodes and administrators' commands of 0.3.0 can no longer connect: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `nodes_of_a_dropped_release_are_refused` shows it.

@@ -1,6 +1,6 @@
 """ACCESS-6, access.md: from level 16, "A node that starts without a change that was once saved answers nobody."
 
-The scene of S43, but the directory's backup is of level 15. The level is raised, and a lab of two confirms a block. The directory and one node go back.
+The scene of S43, but the directory's backup is of level 15. The mesh is stopped and upgraded, which raises the level, and a lab of two confirms a block. The directory and one node go back.
 That node cannot reach its peer, which is back 5 s later, as are the gateways and aggregators. With `control` the level is raised before the backup."""
 import os
 import shutil
@@ -8,23 +8,17 @@ import signal
 import sys
 import time
 
-from checks.harness.machine import BINARY
 from checks.harness.nodes import all_well, config_path, configure, health, metric, paused, setting
 from checks.harness.relays import Relay
-from checks.harness.scene import end_node, staged, start, stop
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.users import at_node, await_count
 from checks.harness.verdict import need, until, within
 from checks.probes.kits.old_disks import back_up, go_back
 
 with staged("--labs", 1, "--lab-replicas", 2, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
-    for node in mesh.layout["nodes"]:
-        end_node(node)
-        node["argv"][0] = BINARY
-        start(mesh, node)
-
     def raise_level():
-        until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0 or mesh.run("admin", "raise-level", "--yes").returncode == 0)
+        upgrade_stopped(mesh)
         until("all are at level 16", lambda: all(metric(node, "level") >= 16 for node in replicas + nodes))
         time.sleep(3)
 
@@ -45,6 +39,7 @@ with staged("--labs", 1, "--lab-replicas", 2, binary=os.environ["SPECTRAMESH_OLD
         shutil.copy(policy, mesh.folder / "backup")
     if "control" not in sys.argv:
         raise_level()
+    all_well(nodes)
     status, reply = at_node(mesh, sound, "/v1/policy", b'{"researchers": {"researcher-0000": "blocked"}}', "PATCH")
     need("the block is confirmed", status == 200 and not reply.get("unrecorded"))
     others = mesh.nodes("gateway") + mesh.nodes("aggregator")

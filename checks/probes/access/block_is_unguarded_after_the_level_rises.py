@@ -1,6 +1,6 @@
 """ACCESS-6, GEN-2. "From level 16 ... a node that starts without a change that was once saved answers nobody."
 
-A lab blocks ada at level 15. The level is raised, and all stay connected for 20 s. The lab's machine is then restored. Ada must get no hit.
+A lab blocks ada at level 15. The mesh is stopped and upgraded, which raises the level, and all stay connected for 20 s. The lab's machine is then restored. Ada must get no hit.
 With `control` they stay connected for 65 s."""
 import os
 import shutil
@@ -13,7 +13,7 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import unstaged, until, within
 
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
-with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
+with founded(OperatedMesh, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     mesh.stop("hill")
@@ -21,7 +21,7 @@ with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
     mesh.start("hill")
     until("ada gets the hit", lambda: mesh.search([1])[2].get(1))
     until("the block", lambda: mesh.run("policy", "block", "ada", "--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]).returncode == 0)
-    until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0 or mesh.run("admin", "raise-level", "--yes").returncode == 0)
+    mesh.upgrade_stopped()
     time.sleep(65 if "control" in sys.argv else 20)
     mesh.stop("hill", how=signal.SIGKILL)
     shutil.rmtree(mesh.folder / "hill")

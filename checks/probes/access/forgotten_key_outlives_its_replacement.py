@@ -1,6 +1,5 @@
 """ACCESS-4, BACKUP-5. A lab joined after the backup of the administrator's folder. It is down, and the replicas have restarted since. After a restore,
 it moves to a new machine with --replace. The old machine must not answer a researcher who is blocked there. `control` restores nothing."""
-import os
 import shutil
 import sys
 
@@ -10,7 +9,7 @@ from checks.harness.verdict import until
 from checks.probes.kits.second_machine import leaks_after_a_block_at
 
 CONTROL = "control" in sys.argv[1:]
-with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
+with founded(OperatedMesh) as mesh:
     mesh.back_up()
     mesh.join("hill")
     mesh.deposit("hill", 1)

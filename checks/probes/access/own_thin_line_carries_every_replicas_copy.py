@@ -1,8 +1,7 @@
 """REMOVE-8: a revoked token "is shut out within 10 s" at every gateway that can reach a majority of the directory.
 
-At level 15, a gateway reaches all replicas over one steady line. A sheet is added, and a researcher revoked. 10 s later the token must get no hits.
+A gateway reaches all replicas over one steady line. A sheet is added, and a researcher revoked. 10 s later the token must get no hits.
 With `control`, the sheet is small."""
-import os
 import sys
 import time
 
@@ -13,7 +12,7 @@ from checks.harness.verdict import need, until
 
 REPLICAS, BYTES_PER_S = [int(word) for word in sys.argv[1:] if word.isdigit()] or (5, 250_000)
 
-with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"], replicas=REPLICAS) as mesh:
+with founded(OperatedMesh, replicas=REPLICAS) as mesh:
     mesh.stop("gateway-1")
     file, lines = mesh.folder / "gateway-1/node.toml", [SharedLink(address, BYTES_PER_S) for address in mesh.directory]
     for address, line in zip(mesh.directory, lines):

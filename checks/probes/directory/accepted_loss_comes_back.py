@@ -3,8 +3,7 @@ operator". labs-that-go-back.md: "An acceptance must outlast their restarts, and
 
 A lone lab goes back with the directory, and loses deposits 2 to 4 and the withdrawal of 2. One gateway is down. The curator accepts the loss, and a new file
 gets number 2. The directory restarts on its own disks, and the gateway returns. The lab must stay covered and take deposits.
-With `control` the directory does not restart. With `old` the returning gateway runs 0.3.0."""
-import os
+With `control` the directory does not restart."""
 import shutil
 import signal
 import sys
@@ -15,7 +14,7 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until
 
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
-with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"] if "old" in sys.argv else None) as mesh:
+with founded(OperatedMesh) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     time.sleep(2)
@@ -40,7 +39,6 @@ with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"] if "old" in sys
     time.sleep(6)
     is_well = lambda gateway: mesh.search([5], gateway)[::2] == ("complete", {5: [("hill", 2)]})
     until("the lab goes on", lambda: is_well(0) and mesh.health("hill") == 200)
-    mesh.binary = os.environ["SPECTRAMESH_OLD"] if "old" in sys.argv else mesh.binary
     mesh.start("gateway-1")
     time.sleep(25)
     status, reply = mesh.try_to_deposit("hill", 6)

@@ -1,9 +1,8 @@
 """directory.md, "When the replicas differ": a replica serves only "if a majority has its state, and no other has more changes". Any other "answers nothing".
 
 Two followers of 0.3.0 are replaced, and both skip a withdrawal, and then a confirmed `revoke-researcher`. After the upgrade all three are rightly in doubt.
-The operator takes the replica that was upgraded last back to 0.3.0 (upgrading.md, "Going back"). The other two must stay in doubt, and a gateway that was
-down during the revocation must refuse the token. With the argument `restart`, all stay upgraded, and one of the two restarts while its link to the sound one
-is cut. With the argument `control` neither is done."""
+One of the two restarts while its link to the sound one is cut. Both must stay in doubt, and a gateway that was down during the revocation must refuse the
+token. With the argument `control` none restarts."""
 import json
 import os
 import shutil
@@ -12,9 +11,9 @@ import time
 
 from checks.harness.client import call
 from checks.harness.faults import cut_off, set_faults
-from checks.harness.machine import BINARY
+from checks.harness.launcher import run
 from checks.harness.nodes import directory_metric, health, is_well, leader_of, until_healthy
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import query_of
 from checks.harness.verdict import need, until, within
 from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
@@ -42,16 +41,13 @@ with staged("--labs", 2, "--researchers", 12, "--network-faults", binary=OLD) as
         time.sleep(2)
     need("the leader is the same", leader_of(replicas) is sound)
     for nth in REVOKED:
-        until("a revocation", lambda nth=nth: mesh.run("admin", "revoke-researcher", f"researcher-{nth:04}").returncode == 0)
+        until("a revocation", lambda nth=nth: run("admin", "revoke-researcher", f"researcher-{nth:04}", "--mesh", mesh.folder, binary=OLD).returncode == 0)
     time.sleep(2)
-    for node in wrong:
-        restart_as(mesh, node)
-        until_healthy(node)
-    restart_as(mesh, sound)
+    upgrade_stopped(mesh)
     until("all are in doubt", lambda: all("state differs" in health(node)[1] for node in replicas))
     print("all three are in doubt, with the revisions", [directory_metric(node, "revision") for node in [sound, *wrong]])
 
-    if "restart" in sys.argv:
+    if "control" not in sys.argv:
         for follower in 2 * wrong:  # No metric names a leader that is in doubt, and the restarted replica must reach the leader.
             cut_off(mesh, [follower], [sound])
             restart_as(mesh, follower)
@@ -61,12 +57,10 @@ with staged("--labs", 2, "--researchers", 12, "--network-faults", binary=OLD) as
             until("it is back", lambda follower=follower: "state differs" in health(follower)[1])
             restart_as(mesh, sound)
             until("it is back", lambda: "state differs" in health(sound)[1])
-    elif "control" not in sys.argv:
-        restart_as(mesh, sound, OLD)
     time.sleep(8)
     well = [node["name"] for node in wrong if is_well(node)]
     print(f"of the two that lack changes, {well} answer 200; `status` names a difference: {'differs' in mesh.run('status').stdout}")
-    restart_as(mesh, gateway, BINARY)
+    restart_as(mesh, gateway)
     time.sleep(12)
     print("12 s after its start, the gateway takes the revoked tokens of researchers", tokens := accepted())
 sys.exit(bool(well or tokens))

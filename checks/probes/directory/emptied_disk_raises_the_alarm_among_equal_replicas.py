@@ -9,7 +9,7 @@ import sys
 import time
 
 from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of, until_healthy
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry
 from checks.harness.verdict import need, until, within
 from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
@@ -37,10 +37,8 @@ with staged("--labs", 2, binary=OLD) as mesh:
     if "left" not in sys.argv:
         restart_as(mesh, mesh.node("lab-0000"), OLD)
     all_well(nodes)
-    for node in nodes:
-        time.sleep(2)
-        restart_as(mesh, node)
-        until_healthy(node)
+    time.sleep(2)
+    upgrade_stopped(mesh)
     time.sleep(5)
     all_well(nodes)
     print("upgraded and well, with the revisions", [directory_metric(node, "revision") for node in replicas], "; status:", mesh.run("status").returncode)

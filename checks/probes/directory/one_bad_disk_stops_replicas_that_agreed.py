@@ -1,6 +1,6 @@
 """directory.md: if "a minority restarts, on any disks", that "needs nothing from you". V2 claims that replicas which agree are not put in doubt by a newcomer.
 
-Under 0.3.0 all replicas skip one withdrawal alike, and agree. In the upgrade, the first follower starts the new release on an empty disk, as on a new machine.
+Under 0.3.0 all replicas skip one withdrawal alike, and agree. The mesh is stopped and upgraded, and a follower starts the new release on an empty disk, as on a new machine.
 With the argument `snapshot` all are upgraded in place, and one follower then restarts with a damaged snapshot. With `control` no disk is touched.
 All replicas must be well in the end, and a deposit must be saved."""
 import os
@@ -10,10 +10,10 @@ import time
 from pathlib import Path
 
 from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of, until_healthy
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry
 from checks.harness.verdict import need, until, within
-from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
+from checks.probes.kits.split_kit import correct_and_withdraw, seal_a_volume
 
 need("SPECTRAMESH_OLD names the binary of 0.3.0", OLD := os.environ.get("SPECTRAMESH_OLD"))
 with staged("--labs", 2, binary=OLD) as mesh:
@@ -29,14 +29,11 @@ with staged("--labs", 2, binary=OLD) as mesh:
         start(mesh, node)
         until_healthy(node)
         time.sleep(2)
-    leader = leader_of(replicas)
-    for nth, node in enumerate(sorted(replicas, key=lambda node: node is leader)):
-        if nth == 0 and len(sys.argv) == 1:
-            stop(mesh, node)
-            shutil.rmtree(node["data_dir"])
-        restart_as(mesh, node)
+    follower = next(node for node in replicas if node is not leader_of(replicas))
+    upgrade_stopped(mesh, lambda: len(sys.argv) == 1 and shutil.rmtree(follower["data_dir"]))
+    for node in replicas:
         until("it is back", lambda node=node: is_well(node) or "state differs" in health(node)[1])
-        time.sleep(2)
+    time.sleep(2)
     if "snapshot" in sys.argv:
         all_well(replicas)
         stop(mesh, node := next(node for node in replicas if node is not leader_of(replicas)))

@@ -10,10 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.nodes import directory_metric, health, is_well, leader_of, until_healthy
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry, library
 from checks.harness.verdict import need, until, within
-from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
+from checks.probes.kits.split_kit import correct_and_withdraw, seal_a_volume
 
 need("SPECTRAMESH_OLD names the binary of 0.3.0", OLD := os.environ.get("SPECTRAMESH_OLD"))
 with staged("--labs", 4, binary=OLD) as mesh, ThreadPoolExecutor(6) as pool:
@@ -30,10 +30,7 @@ with staged("--labs", 4, binary=OLD) as mesh, ThreadPoolExecutor(6) as pool:
     start(mesh, short)
     until_healthy(short)
     time.sleep(3)
-    for node in [short, *sound]:
-        restart_as(mesh, node)
-        until("it is back", lambda node=node: is_well(node) or "state differs" in health(node)[1])
-        time.sleep(2)
+    upgrade_stopped(mesh)
     until("only that replica is in doubt", lambda: "state differs" in health(short)[1] and all(map(is_well, sound)))
     until("a revocation", lambda: mesh.run("admin", "revoke-researcher", "researcher-0001").returncode == 0)
     revisions = lambda: [directory_metric(node, "revision") for node in [short, *sound]]

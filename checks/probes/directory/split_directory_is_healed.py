@@ -7,15 +7,15 @@ a sound replica, so the majority is wrong.
 With the argument `control` no replica skips anything, and none may be in doubt."""
 import json
 import os
-import re
 import shutil
 import signal
 import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.launcher import run
 from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of, paused, until_healthy
-from checks.harness.scene import end_node, staged, start, stop
+from checks.harness.scene import end_node, staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry, query_of
 from checks.harness.verdict import need, until, within
 from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
@@ -63,11 +63,11 @@ def is_healed(mesh):
     replicas, (revoked, *gateways) = mesh.nodes("directory"), mesh.nodes("gateway")
     leaks = lambda: search(mesh, revoked, 0)[1] or any(search(mesh, gateway, 1)[0] in ("complete", "partial") for gateway in gateways)
     for command in (["revoke-researcher", "researcher-0001"], ["revoke-certificate", revoked["name"]]):
-        until("the revocation", lambda command=command: mesh.run("admin", *command).returncode == 0)
+        until("the revocation", lambda command=command: run("admin", *command, "--mesh", mesh.folder, binary=OLD).returncode == 0)
     until("the revocations hold", lambda: not leaks())
+    upgrade_stopped(mesh)
     for node in replicas:
-        restart_as(mesh, node)
-        until("it is back, or says why not", lambda node=node: is_well(node) or re.search("state differs|upgrade of the leader", health(node)[1]))
+        until("it is back, or says why not", lambda node=node: is_well(node) or "state differs" in health(node)[1])
     time.sleep(3)
     print(*(said := [health(node)[1] for node in replicas]), sep="\n")
     is_told = any("state differs" in text for text in said) and "state differs" in mesh.run("status").stdout

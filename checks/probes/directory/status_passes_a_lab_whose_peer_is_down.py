@@ -1,8 +1,6 @@
 """O21. guide/watching.md: `status` "exits with 2 if any is in trouble", and "a lab is in trouble while a node in its `peers` is down".
 
-One node of three dies, and is revoked as `status --lab` advises. It is still in `peers`. With `control`, it is not revoked.
-With `old`, it is not revoked either, but the lab runs 0.3.0."""
-import os
+One node of three dies, and is revoked as `status --lab` advises. It is still in `peers`. With `control`, it is not revoked."""
 import signal
 import sys
 import time
@@ -11,14 +9,11 @@ from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import until, within
 
-old = os.environ["SPECTRAMESH_OLD"] if "old" in sys.argv else None
-with founded(OperatedMesh, founder=old) as mesh:
+with founded(OperatedMesh) as mesh:
     peers = {node: mesh.new_address() for node in ("hill-1", "hill-2", "hill-3")}
     for node, own in peers.items():
         mesh.join("hill", node, "--peer-listen", own, *[f"--peer={other}" for other in peers.values() if other != own], start=False)
-    new, mesh.binary = mesh.binary, old or mesh.binary
     mesh.start(*peers)
-    mesh.binary = new
     mesh.deposit("hill-1", 1)
     until("all is well", lambda: mesh.run("status").returncode == 0)
     mesh.stop("hill-3", how=signal.SIGKILL)

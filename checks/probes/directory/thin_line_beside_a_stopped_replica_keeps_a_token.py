@@ -1,8 +1,7 @@
 """REMOVE-8: a revoked token "is shut out within 10 s" at every gateway that can reach a majority of the directory.
 
-At level 15, the line between a gateway and the replica that it uses narrows to 120 kbit/s. The next replica is down, and the third is sound. A large sheet
+The line between a gateway and the replica that it uses narrows to 120 kbit/s. The next replica is down, and the third is sound. A large sheet
 is added, and a researcher revoked. 10 s later the token must get no hits. With `control`, the third replica is the one that is down."""
-import os
 import sys
 import time
 
@@ -11,7 +10,7 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.relays import LongLink
 from checks.harness.verdict import need, until
 
-with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
+with founded(OperatedMesh) as mesh:
     mesh.stop("gateway-1")
     file, lines = mesh.folder / "gateway-1/node.toml", [LongLink(address) for address in mesh.directory]
     for address, line in zip(mesh.directory, lines):

@@ -2,7 +2,6 @@
 
 The line between a gateway and the replica that it uses narrows to 120 kbit/s. Its lines to the other two are sound. A sheet of 5,000 people is added, and
 then a researcher is revoked. 10 s later the token must get no hits. With `control` no line narrows."""
-import os
 import sys
 import time
 
@@ -11,7 +10,7 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.relays import LongLink
 from checks.harness.verdict import need, until
 
-with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
+with founded(OperatedMesh) as mesh:
     mesh.stop("gateway-1")
     file, lines = mesh.folder / "gateway-1/node.toml", [LongLink(address) for address in mesh.directory]
     for address, line in zip(mesh.directory, lines):

@@ -1,7 +1,7 @@
-"""upgrading.md: "Upgrade the replicas, the aggregators and the gateways, one at a time and in any order." BRIEF-2: a covered lab includes its deposits.
+"""BRIEF-2: a covered lab includes its deposits.
 
-A follower of 0.3.0 has skipped one withdrawal, and no answer has been wrong yet. The gateways are upgraded first. When the leader is stopped for its upgrade,
-that follower leads, and another lab deposits while the gateways are paused. The upgrade then replays the follower's log rightly, so no replica is in doubt.
+A follower of 0.3.0 has skipped one withdrawal, and no answer has been wrong yet. When the leader is stopped,
+that follower leads, and another lab deposits while the gateways are paused. The upgrade of the stopped mesh replays the follower's log rightly, so no replica is in doubt.
 Once every node is upgraded, either every gateway finds the deposit, or the operator is told to heal the mesh.
 With the argument `control` the follower misses nothing."""
 import json
@@ -11,12 +11,11 @@ import sys
 import time
 
 from checks.harness.client import call
-from checks.harness.machine import BINARY
 from checks.harness.nodes import all_well, health, is_well, leader_of, paused, until_healthy
-from checks.harness.scene import end_node, staged, start, stop
+from checks.harness.scene import end_node, staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry, query_of
 from checks.harness.verdict import need, until, within
-from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
+from checks.probes.kits.split_kit import correct_and_withdraw, seal_a_volume
 
 
 def finds(gateway):
@@ -39,9 +38,6 @@ with staged("--labs", 2, "--gateways-per-region", 4, binary=OLD) as mesh:
     stop(mesh, mesh.node("lab-0000"), short)
     start(mesh, short)
     until_healthy(short)
-    for node in [*gateways, *mesh.nodes("aggregator")]:
-        restart_as(mesh, node)
-        until_healthy(node)
     time.sleep(2)
     with paused(*gateways):
         for nth in range(15):
@@ -53,13 +49,13 @@ with staged("--labs", 2, "--gateways-per-region", 4, binary=OLD) as mesh:
         need("the replica that was down leads", leader_of(replicas) is short)
         until("a receipt", lambda: mesh.deposit(1, entry("PEPTIDEWWK")) == 201)
     time.sleep(3)
-    for node in [former, *(node for node in replicas if node is not former), *mesh.nodes("lab")]:
-        restart_as(mesh, node, BINARY)
-        within(30, lambda node=node: is_well(node))
-        time.sleep(2)
-        if any("differs" in health(one)[1] for one in replicas):
-            print("the operator is told to heal the mesh")
-            sys.exit("control" in sys.argv)
+    upgrade_stopped(mesh)
+    start(mesh, former), start(mesh, mesh.node("lab-0000"))
+    within(30, lambda: all(map(is_well, replicas)))
+    time.sleep(2)
+    if any("differs" in health(one)[1] for one in replicas):
+        print("the operator is told to heal the mesh")
+        sys.exit("control" in sys.argv)
     all_well(mesh.layout["nodes"])
     time.sleep(11)
     print("every node is upgraded and well, and `status` exits with", mesh.run("status").returncode)

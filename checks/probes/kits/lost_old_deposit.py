@@ -2,8 +2,7 @@
 import shutil
 
 from checks.harness.launcher import run
-from checks.harness.machine import BINARY
-from checks.harness.scene import start, stop
+from checks.harness.scene import upgrade_stopped
 from checks.harness.users import listed
 from checks.harness.verdict import need, until, within
 
@@ -13,10 +12,7 @@ def is_restored(mesh, old, *arguments):
     words = ["deposit", *arguments, "--lab", "lab-0000", "--mesh", mesh.folder]
     need("0.3.0 saves both entries", run(*words, binary=old).returncode == 0 and listed(mesh)[0]["spectra"] == 2)
     [lab] = mesh.nodes("lab")
-    stop(mesh, lab)
-    shutil.rmtree(lab["data_dir"])
-    lab["argv"][0] = BINARY
-    start(mesh, lab)
+    upgrade_stopped(mesh, lambda: shutil.rmtree(lab["data_dir"]))
     until("the lab misses it", lambda: any("restore" in row for row in listed(mesh)))
     done = run(*words)
     print(done.stdout, done.stderr)

@@ -8,7 +8,7 @@ import sys
 
 from checks.harness.launcher import run
 from checks.harness.machine import BINARY, ROOT
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import staged, upgrade_stopped
 from checks.harness.spectra import peak_lines, peptide_number, spectrum_of
 from checks.harness.users import listed
 from checks.harness.verdict import need, until
@@ -33,9 +33,6 @@ with staged("--labs", 1, binary=OLD) as mesh:
         return counts
 
     need("0.3.0 skips two", (first := receipt(OLD))["skipped"] == 2)
-    [lab] = mesh.nodes("lab")
-    stop(mesh, lab)
-    lab["argv"][0] = BINARY
-    start(mesh, lab)
+    upgrade_stopped(mesh)
     until("the lab is back", lambda: listed(mesh))
     sys.exit(receipt(BINARY) != first)

@@ -1,26 +1,22 @@
-"""U93. REMOVE-5, a gap in Q11's fix. The lab, directory and gateways go back to a backup of level 15 while the aggregators are down. B gets A's number.
-The replicas restart once more, and the aggregators return and give level 16 back. DELETE of A's number must not erase B. `control` has no second restart."""
+"""U93. REMOVE-5, and Q11. The lab, directory and gateways go back to a backup of level 15 while the aggregators are down. B gets A's number.
+The replicas restart once more, and the aggregators return. DELETE of A's number must not erase B. `control` has no second restart."""
 import os
 import shutil
 import sys
 import time
 
-from checks.harness.machine import BINARY
-from checks.harness.nodes import metric, until_healthy
-from checks.harness.scene import end_node, staged, start, stop
+from checks.harness.nodes import metric
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library
 from checks.harness.verdict import until
 
 with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     replicas, gateways, labs, aggregators = map(mesh.nodes, ("directory", "gateway", "lab", "aggregator"))
     going_back = replicas + gateways + labs
-    for node in replicas + aggregators + gateways + labs:
-        end_node(node)
-        node["argv"][0] = BINARY
-        start(mesh, node), until_healthy(node), time.sleep(1.5)
+    time.sleep(2)
     for node in going_back:
         shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
-    until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0 or mesh.run("admin", "raise-level", "--yes").returncode == 0)
+    upgrade_stopped(mesh)
     time.sleep(3)
     until("A is saved", lambda: mesh.deposit(0, library([1]).encode()) == 201)
     stop(mesh, *going_back, *aggregators)

@@ -1,7 +1,7 @@
 """deposits.md: the lab finishes an interrupted `--replace` by itself, "and a withdrawal of the run also ends its unfinished replacement".
 
-The release in SPECTRAMESH_OLD leaves replacements of two runs on a node that is down, and withdraws the second run. The lab of three is then upgraded
-node by node. The first run must be searched once, and the second not at all. While the releases are mixed, each of them must replace and withdraw runs."""
+The release in SPECTRAMESH_OLD leaves replacements of two runs on a node that is down, and withdraws the second run. The mesh is then stopped and
+upgraded. The first run must be searched once, and the second not at all. The lab must go on to replace and withdraw runs."""
 import os
 import sys
 import time
@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks.harness.client import call
-from checks.harness.machine import BINARY
 from checks.harness.nodes import all_well, paused
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library, peptide_number, spectrum_of
+from checks.harness.users import at_node
 from checks.harness.verdict import need, until, within
 
 need("SPECTRAMESH_OLD names the binary of 0.3.0", OLD := os.environ.get("SPECTRAMESH_OLD"))
@@ -35,11 +35,6 @@ with staged("--labs", 1, "--lab-replicas", 3, binary=OLD) as mesh, ThreadPoolExe
     def withdraw(node, receipt):
         need("the withdrawal", mesh.run("withdraw", receipt["digest"], "--yes", "--lab", "lab-0000", "--url", node["status_url"]).returncode == 0)
 
-    def upgrade(node):
-        node["argv"][0] = str(BINARY)
-        start(mesh, node)
-        all_well(nodes, 60)
-
     def copies(run):
         def complete():
             status, answer = mesh.search([spectrum_of(peptide_number(10 * run))], distinct="spectrum", deadline_ms=3000)
@@ -60,16 +55,16 @@ with staged("--labs", 1, "--lab-replicas", 3, binary=OLD) as mesh, ThreadPoolExe
     for node in mesh.nodes("directory") + nodes[1:]:
         start(mesh, node)
     all_well(nodes[1:], 60)
-    withdraw(nodes[1], receipts[2])
+    until("the withdrawal", lambda: at_node(mesh, nodes[1], f"/v1/files/{receipts[2]['digest']}", method="DELETE")[0] == 200)
 
-    upgrade(nodes[0])
+    upgrade_stopped(mesh)
+    start(mesh, nodes[0])
+    all_well(nodes, 60)
+    until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0)
     for run, node in ((3, nodes[0]), (4, nodes[1]), (5, nodes[0]), (6, nodes[1])):
         receipts[run] = until("a replacement", lambda run=run, node=node: send(node, run, 3, "replace=known"))
     withdraw(nodes[1], receipts[5])
     withdraw(nodes[0], receipts[6])
-    for node in nodes[1:]:
-        stop(mesh, node)
-        upgrade(node)
     time.sleep(10.5)
     within(30, lambda: copies(1) == 1)
     print("the six runs are searched so often:", found := [copies(run) for run in receipts])

@@ -1,6 +1,5 @@
-"""ACCESS-4, P1. `invite hill --node hill-new --replace` names the new machine, and not the node that it replaces. The lab joins with 0.3.0 (SPECTRAMESH_OLD).
+"""ACCESS-4, P1. `invite hill --node hill-new --replace` names the new machine, and not the node that it replaces.
 Either is refused, or the replaced machine must not answer a blocked researcher. `control`: `--node hill`."""
-import os
 import sys
 
 from checks.harness.manual_mesh import founded
@@ -15,9 +14,7 @@ with founded(OperatedMesh) as mesh:
     flags = ["--replace"] * ("--replace" in mesh.admin("invite", "--help"))
     done = mesh.run("admin", "invite", "hill", "--node", node, "--leaf", mesh.leaves[0], *flags)
     print("invite:", done.returncode, done.stderr.strip())
-    mesh.binary = os.environ["SPECTRAMESH_OLD"]
     if done.returncode or mesh.try_to_join(node, folder="new").returncode:
         sys.exit(0)
     mesh.start("new")
-    mesh.binary = os.environ["SPECTRAMESH"]
     sys.exit(leaks_after_a_block_at(mesh, "new", "hill"))

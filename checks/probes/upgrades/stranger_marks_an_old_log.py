@@ -22,7 +22,8 @@ with founded(OperatedMesh, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
         mesh.start(lab)
         mesh.deposit(lab, number)
     mesh.stop("hill", "dale")
-    mesh.binary = os.environ["SPECTRAMESH"]
+    mesh.upgrade_stopped()
+    mesh.until_healthy(*mesh.replicas)
     mount("dale", "dale" if CONTROL else "hill")
     mesh.start("dale")
     time.sleep(3)

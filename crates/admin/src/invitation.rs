@@ -15,10 +15,12 @@ use crate::AdminFolder;
 use crate::files::{is_present, parse_toml, read_text, read_toml, write_toml};
 use crate::purpose::{InvitationTerms, Purpose, Standing};
 
-/// It only keeps out release 0.3.0, which would pass over `old_key` and `peers`.
 const VERSION: u32 = 3;
-/// Version 1 had no `hosts`.
-const VERSION_FOR_ALL: u32 = 2;
+/// Release 0.4.0 wrote this one too.
+const OLDEST_VERSION: u32 = 2;
+
+pub(crate) const TOO_OLD: &str = "release 0.3.0 or an earlier one wrote this invitation; ask the mesh's \
+                                  administrator for another";
 
 /// What the administrator sends to the lab.
 #[derive(Serialize, Deserialize)]
@@ -29,8 +31,8 @@ pub struct Invitation {
     pub directory: Vec<String>,
     pub leaves: Vec<String>,
     pub region: Option<String>,
-    /// The names for which the node will be certified. An invitation of version 1 does not say.
-    pub hosts: Option<Vec<String>>,
+    /// The names for which the node will be certified.
+    pub hosts: Vec<String>,
     /// How many other nodes the lab has at least. A node that knew of fewer would speak for the lab
     /// without them.
     #[serde(default)]
@@ -56,7 +58,7 @@ pub struct Invited {
 pub(crate) struct InvitationRecord {
     pub terms: InvitationTerms,
     made: Made,
-    /// Releases up to 0.3.0 did not note it.
+    /// Releases up to 0.3.0 did not note it, and their invitations are refused.
     pub purpose: Option<Purpose>,
     /// The node's live keys when this was written. It may take the place of no other.
     #[serde(default)]
@@ -70,8 +72,8 @@ pub(crate) struct InvitationRecord {
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Made {
-    ForAnyRegistrar(SystemTime),
-    /// A registrar of 0.3.0 cannot read this. It would leave the replaced machine's key live.
+    At(SystemTime),
+    /// Only release 0.4.0 wrote this.
     ToReplace {
         to_replace: SystemTime,
     },
@@ -86,7 +88,7 @@ pub(crate) struct Redemption {
 
 impl InvitationRecord {
     pub fn has_expired(&self) -> bool {
-        let (Made::ForAnyRegistrar(made) | Made::ToReplace { to_replace: made }) = self.made;
+        let (Made::At(made) | Made::ToReplace { to_replace: made }) = self.made;
         made.elapsed().is_ok_and(|age| age > Duration::from_hours(24) * self.terms.days.into())
     }
 }
@@ -100,8 +102,9 @@ impl Invitation {
         // It may be a pipe, which can be read only once.
         let text = read_text(path)?;
         let Versioned { version } = parse_toml(&text, path)?;
+        ensure!(version >= OLDEST_VERSION, TOO_OLD);
         ensure!(
-            (1..=VERSION).contains(&version),
+            version <= VERSION,
             "the invitation is in format {version}, but this release reads up to {VERSION}; \
              install the release that the mesh's administrator runs"
         );
@@ -165,22 +168,16 @@ impl AdminFolder {
         let old_key = replaces.first().copied().filter(|_| said.is_none());
         let needs_old_folder = old_key.is_some()
             || (standing.is_member && said.is_none() && !standing.has_contact(contact));
-        // If the name is a slip, this adds a node, which must then list its peers.
-        let may_add_node = purpose == Purpose::NewKey && standing.is_further(node);
-        let made = match said {
-            Some(_) if !replaces.is_empty() => Made::ToReplace { to_replace: SystemTime::now() },
-            _ => Made::ForAnyRegistrar(SystemTime::now()),
-        };
 
         let identity = self.new_identity(Role::Guest, &terms.node).await?;
         let invitation = Invitation {
-            version: if old_key.is_some() || may_add_node { VERSION } else { VERSION_FOR_ALL },
+            version: VERSION,
             lab: terms.lab.clone(),
             registrar,
             directory: self.replicas.in_use(),
             leaves,
             region,
-            hosts: Some(terms.hosts.clone()),
+            hosts: terms.hosts.clone(),
             peers: standing.nodes_beside(node).len().max(follows.is_some().into()),
             needs_old_folder,
             old_key,
@@ -190,7 +187,7 @@ impl AdminFolder {
         self.note_issued(&identity, &[])?;
         let stub = InvitationRecord {
             terms,
-            made,
+            made: Made::At(SystemTime::now()),
             follows,
             purpose: Some(purpose),
             replaces: replaces.clone(),

@@ -181,9 +181,8 @@ fn check_reachable(invitation: &Invitation, listen: &str) -> anyhow::Result<()> 
     let mut addresses = listen.to_socket_addrs().with_context(|| {
         format!("cannot listen on {listen}; give --listen an address such as 127.0.0.1:7500")
     })?;
-    let names_no_host = invitation.hosts.as_ref().is_some_and(Vec::is_empty);
     ensure!(
-        !names_no_host || addresses.all(|address| address.ip().is_loopback()),
+        !invitation.hosts.is_empty() || addresses.all(|address| address.ip().is_loopback()),
         "no curator could connect to {listen}, because this invitation names no host for the \
          node's certificate. Ask the administrator for an invitation with `--host NAME`, or have \
          the node listen on 127.0.0.1. Nothing was sent to the registrar."
@@ -233,10 +232,7 @@ async fn join_again(
     let (credentials, unconfirmed) = match application.submit(invitation, guest, peers).await {
         Err(error) if error.to_string().ends_with(ALREADY_USED) => {
             application.abandon()?;
-            // Version 0.1 did not note which invitation its request was for.
-            let old_request = fs::read_to_string(config.with_file_name("node.csr"));
-            enrolment::apply(guest, &invitation.registrar, old_request.map_err(|_| error)?).await?;
-            return Ok((JoinOutcome::Repeated(contradicted), None));
+            return Err(error);
         }
         submitted => submitted?,
     };

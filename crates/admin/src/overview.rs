@@ -114,8 +114,12 @@ impl AdminFolder {
 
     pub async fn overview(&self) -> anyhow::Result<Overview> {
         let client = self.directory().await?;
-        let (statuses, roster, mut last_check_ins, chart) =
-            tokio::join!(client.status(), client.roster(), client.call_roll(), client.chart());
+        let (statuses, roster, mut last_check_ins, chart) = tokio::join!(
+            client.status(),
+            client.roster_at_any_level(),
+            client.call_roll(),
+            client.chart()
+        );
         let roster = roster.ok();
         let mut revoked = roster.as_ref().map(Roster::revoked).unwrap_or_default();
         revoked.merge(self.known_revoked()?);

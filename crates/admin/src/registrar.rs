@@ -12,7 +12,7 @@ use spectra::LabId;
 use tokio::sync::Mutex;
 
 use crate::calls_under_way::CallsUnderWay;
-use crate::invitation::{InvitationRecord, Redemption};
+use crate::invitation::{InvitationRecord, Redemption, TOO_OLD};
 use crate::lab_ids::id_for;
 use crate::purpose::{InvitationTerms, Purpose, Standing};
 use crate::{Act, ActLog, AdminFolder, Unconfirmed, peer_count, unconfirmed};
@@ -112,13 +112,13 @@ impl Registrar {
     }
 
     async fn admit(&self, guest: &Identity, request: &str) -> anyhow::Result<String> {
-        let (peers, request) = peer_count::detach(request);
+        let (peers, request) =
+            peer_count::detach(request).context("the request names no count of peers")?;
         let (certificate, revoked_in) = self.redeem(guest, peers, request).await?;
         let Some(era) = revoked_in else { return Ok(certificate) };
         Ok(match self.await_revocation(guest, era).await {
-            // `join` of 0.3.0, which sends no count, would save the line with its certificate.
-            Some(nodes) if peers.is_some() => unconfirmed::attach(&nodes, &certificate),
-            _ => certificate,
+            Some(nodes) => unconfirmed::attach(&nodes, &certificate),
+            None => certificate,
         })
     }
 
@@ -142,7 +142,7 @@ impl Registrar {
     async fn redeem(
         &self,
         guest: &Identity,
-        peers: Option<usize>,
+        peers: usize,
         request: &str,
     ) -> anyhow::Result<(String, Option<Era>)> {
         let _alone = self.joining.lock().await;
@@ -155,10 +155,11 @@ impl Registrar {
         let mut stub = stub.context(
             "the invitation is unknown to this registrar; ask the mesh's administrator for another",
         )?;
+        let purpose = stub.purpose.context(TOO_OLD)?;
         // Also for a repeated request, since the first may have been cut short after it had revoked.
         let era = if stub.replaces.is_empty() { None } else { Some(self.directory.era().await?) };
         if let Some(earlier) = stub.redeemed {
-            ensure!(peer_count::detach(&earlier.request).1 == request, ALREADY_USED);
+            ensure!(earlier.request == request, ALREADY_USED);
             return Ok((earlier.certificate, era));
         }
         // A restored folder may have forgotten that.
@@ -176,12 +177,11 @@ impl Registrar {
             && (standing.keys().any(|key| key.serial == serial)
                 || standing.keys().next().is_none());
         if !has_passed {
-            require_the_lab_that_was_meant(&stub, &standing)?;
+            require_the_lab_that_was_meant(&stub, purpose, &standing)?;
             require_peers(&stub.terms, peers, &standing)?;
         }
         let mut earlier_keys = standing.live_keys_of(&stub.terms.node);
-        // An invitation of 0.3.0 or earlier was never meant to revoke anything.
-        earlier_keys.retain(|key| *key != serial && stub.purpose.is_some());
+        earlier_keys.retain(|key| *key != serial);
         ensure!(
             earlier_keys.is_subset(&stub.replaces),
             "{} already has a key that this invitation was not written to replace; ask for another",
@@ -231,11 +231,12 @@ impl Registrar {
 /// Another lab may have taken the name since the invitation was written.
 fn require_the_lab_that_was_meant(
     stub: &InvitationRecord,
+    purpose: Purpose,
     standing: &Standing,
 ) -> anyhow::Result<()> {
     let InvitationTerms { lab, contact, .. } = &stub.terms;
     let has_contact = standing.has_contact(contact.as_deref());
-    let is_meant = match (stub.purpose, stub.follows) {
+    let is_meant = match (purpose, stub.follows) {
         (_, Some(first)) => {
             ensure!(
                 standing.is_member,
@@ -244,10 +245,8 @@ fn require_the_lab_that_was_meant(
             has_contact || standing.keys().any(|key| key.serial == serial_for(first))
         }
         _ if !standing.is_member => true,
-        // Releases up to 0.3.0 noted nothing else that could tell.
-        (None, _) => !standing.has_other_contact(contact.as_deref()),
-        (Some(Purpose::NewLab), _) => has_contact,
-        (Some(Purpose::FurtherNode | Purpose::NewKey), _) => true,
+        (Purpose::NewLab, _) => has_contact,
+        (Purpose::FurtherNode | Purpose::NewKey, _) => true,
     };
     ensure!(
         is_meant,
@@ -258,15 +257,11 @@ fn require_the_lab_that_was_meant(
 }
 
 /// Nodes may have joined since the invitation was written.
-fn require_peers(
-    terms: &InvitationTerms,
-    peers: Option<usize>,
-    standing: &Standing,
-) -> anyhow::Result<()> {
+fn require_peers(terms: &InvitationTerms, peers: usize, standing: &Standing) -> anyhow::Result<()> {
     let others = standing.nodes_beside(&terms.node);
     let is_live = !standing.live_keys_of(&terms.node).is_empty();
     ensure!(
-        is_live || peers.is_none_or(|peers| peers >= others.len()),
+        is_live || peers >= others.len(),
         "{} already has other nodes ({}), so give --peer-listen, and a --peer for each, or list them \
          in the node.toml that this node already has. If one is gone for good, ask the administrator to revoke it",
         terms.lab,

@@ -127,7 +127,8 @@ impl AdminFolder {
     /// been stopped or taken back just before. Fails if the directory has no majority.
     pub async fn present_releases(&self, client: &DirectoryClient) -> anyhow::Result<Releases> {
         let began = std::time::Instant::now();
-        let (roster, ()) = tokio::join!(client.roster(), tokio::time::sleep(NEXT_CHECK_IN));
+        let (roster, ()) =
+            tokio::join!(client.roster_at_any_level(), tokio::time::sleep(NEXT_CHECK_IN));
         let (roster, time) = (roster?, began.elapsed());
         let (statuses, check_ins) = tokio::join!(client.status(), client.last_check_ins());
         self.releases(&statuses, Some(&roster), &check_ins, time)

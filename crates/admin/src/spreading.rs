@@ -53,9 +53,6 @@ impl AdminFolder {
         directory: &DirectoryClient,
         endpoint: &Endpoint,
     ) -> anyhow::Result<()> {
-        if directory.roster().await?.level < directory::keepers::LEVEL {
-            return Ok(());
-        }
         let (notices, mut calls) = (directory.notices().await?, JoinSet::new());
         let known = self.known_aggregators().into_values().chain(self.settings.leaves.clone());
         for address in BTreeSet::from_iter(known) {

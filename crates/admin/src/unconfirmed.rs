@@ -1,5 +1,5 @@
 //! How the registrar tells `join` that the revocation of the node's earlier key is not settled: in a
-//! line before the certificate. A registrar of 0.3.0 sends none, and `join` of 0.3.0 is sent none.
+//! line before the certificate.
 
 use std::collections::BTreeSet;
 

@@ -72,7 +72,7 @@ pub struct Withdrawal {
 pub struct FileWithdrawal {
     pub lab: String,
     pub digest: String,
-    /// The directory keeps it too, so it outlasts the lab's disks. That needs level 16.
+    /// The directory keeps it too, so it outlasts the lab's disks.
     #[serde(default)]
     pub in_directory: bool,
 }

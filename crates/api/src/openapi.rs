@@ -138,7 +138,7 @@ fn renumbered() {}
 /// Ask each lab for a mark of the deposits that a search's filter keeps. The request has no spectra.
 #[utoipa::path(post, path = "/v1/filter-marks", tag = "gateway", request_body = SearchRequest, responses(
     (status = 200, description = "The marks of the labs that answered.", body = crate::FilterMarks),
-    (status = 400, description = "The request is wrong, or the mesh is below level 16.", body = Problem, content_type = "application/problem+json"),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
     (status = 503, description = "Refused for now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]

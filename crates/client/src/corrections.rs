@@ -76,13 +76,7 @@ impl crate::Gateways {
     ) -> Result<FilterNews, crate::Error> {
         let ask = async |request: &api::SearchRequest| {
             let timeout = request.deadline() + std::time::Duration::from_secs(5);
-            match self.post::<api::FilterMarks>("filter-marks", request, timeout).await {
-                // The mesh is below level 16, or the gateway is of 0.3.0.
-                Err(crate::Error::Rejected(it)) if matches!(it.status, 400 | 404 | 405) => {
-                    Ok(Marks::new())
-                }
-                answer => answer.map(|it| it.labs),
-            }
+            self.post::<api::FilterMarks>("filter-marks", request, timeout).await.map(|it| it.labs)
         };
         let mut news = FilterNews { latest: ask(options).await?, as_before: Marks::new() };
         let counts = watch.marks.iter().map(|(lab, then)| (lab.clone(), then.deposits));

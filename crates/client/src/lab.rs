@@ -107,7 +107,6 @@ impl Lab {
         self.get("/v1/deposits?confirmed=true").await
     }
 
-    /// A lab of 0.3.0 refuses this.
     pub async fn removals(&self) -> Result<api::Removals, Error> {
         self.get("/v1/removals").await
     }
@@ -183,7 +182,7 @@ impl Lab {
 
     /// Replaces the whole context of the deposit that has this number and digest. After an error it
     /// may still take effect; repeat it. It is refused if the context is no longer at the
-    /// `seen_version`, which is empty in the lists of 0.3.0.
+    /// `seen_version`.
     pub async fn set_context(
         &self,
         deposit: u32,

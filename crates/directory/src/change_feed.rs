@@ -34,37 +34,22 @@ pub struct ChangeFeed {
     unconfirmed: BTreeSet<LabId>,
     /// Ends once the directory has taken all the unplaced.
     giving_back: JoinSet<()>,
-    /// Ends with all changes, if the pages so far may have lacked one.
-    rereading: JoinSet<Delta>,
-    reread: Option<Delta>,
 }
 
 impl ChangeFeed {
     pub fn new(directory: DirectoryClient, held: Arc<HeldRevocations>) -> ChangeFeed {
         let (cursor, labs, listed, unplaced, giving_back) = Default::default();
-        let (unconfirmed, rereading, reread) = Default::default();
-        ChangeFeed {
-            directory,
-            held,
-            cursor,
-            labs,
-            listed,
-            unplaced,
-            unconfirmed,
-            giving_back,
-            rereading,
-            reread,
-        }
+        let unconfirmed = BTreeSet::new();
+        ChangeFeed { directory, held, cursor, labs, listed, unplaced, unconfirmed, giving_back }
     }
 
     /// After [`DirectoryError::Rewound`], the pages start from the beginning.
     pub async fn next_page(&mut self) -> Result<Delta, DirectoryError> {
-        self.keep_rereading();
         let mut era = self.cursor.era;
         loop {
             while self.giving_back.try_join_next().is_some() {}
             let is_all_taken = self.giving_back.is_empty();
-            let page = self.read().await;
+            let page = self.directory.changes_since(self.cursor).await;
             if page == Err(DirectoryError::Rewound) {
                 (self.cursor, self.labs, self.listed) = Default::default();
             }
@@ -83,30 +68,6 @@ impl ChangeFeed {
         }
     }
 
-    /// The changes since the cursor. Once all have been read again, the earlier ones come too.
-    async fn read(&mut self) -> Result<Delta, DirectoryError> {
-        if let Some(all) = &mut self.reread {
-            self.directory.read_on(all).await?;
-        }
-        // Otherwise only the directory can tell whether it has gone back.
-        let Cursor { era, revision, .. } = self.cursor;
-        match self.reread.take_if(|all| all.cursor.era == era && all.cursor.revision >= revision) {
-            Some(all) => Ok(all),
-            None => self.directory.changes_since(self.cursor).await,
-        }
-    }
-
-    fn keep_rereading(&mut self) {
-        if let Some(Ok(all)) = self.rereading.try_join_next() {
-            tracing::info!("the last replica of 0.3.0 has gone, so the directory was read anew");
-            self.reread = Some(all);
-        }
-        if self.rereading.is_empty() {
-            let directory = self.directory.sibling();
-            self.rereading.spawn(async move { directory.reread_after_0_3_0().await });
-        }
-    }
-
     /// A read that may overlap others, once the last page has come. Its page must be
     /// [taken](Self::take). Only [`next_page`](Self::next_page) ends the wait for a retirement.
     pub fn glance(
@@ -114,13 +75,11 @@ impl ChangeFeed {
         through: DirectoryClient,
     ) -> Option<impl Future<Output = Option<Delta>> + use<>> {
         let cursor = self.cursor;
-        let is_enough = self.unplaced.is_empty() && self.reread.is_none();
-        is_enough.then_some(async move { through.glance(cursor).await })
+        self.unplaced.is_empty().then_some(async move { through.glance(cursor).await })
     }
 
     /// The news in such a page, unless it is of another era.
     pub fn take(&mut self, page: Delta) -> Option<Delta> {
-        self.keep_rereading();
         if page.cursor.era != self.cursor.era {
             return None;
         }

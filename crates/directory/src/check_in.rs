@@ -83,12 +83,9 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
                 if from.era != era {
                     (listed, is_open) = (Vec::new(), false);
                     held.note_handover(era, None);
-                } else if is_keeper && is_first_page {
-                    // Below that level, an aggregator was told of only some records.
-                    if brings(Revocation::Level(keepers::LEVEL)) || held.take_strays() {
-                        cursor = None;
-                        continue;
-                    }
+                } else if is_keeper && is_first_page && held.take_strays() {
+                    cursor = None;
+                    continue;
                 }
                 is_open |= brings(Revocation::Opened(era));
                 let is_same_era = cursor.is_some_and(|seen| seen.era == era);
@@ -102,6 +99,10 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
                     continue;
                 }
                 let listed = std::mem::take(&mut listed);
+                // A node that knows of a later level gives that back.
+                if endpoint.level().heard() < endpoint.build().versions.oldest {
+                    endpoint.level().find_dropped();
+                }
                 if !is_same_era {
                     let missing = held.missing_from(&listed);
                     held.note_handover(era, Some(&missing));

@@ -2,13 +2,13 @@
 
 pub mod absentees;
 mod administering;
+mod all_changes;
 mod bars;
 mod glancing;
 mod keepers;
 mod losses;
 mod own_lab;
 mod registering;
-mod rereading;
 pub mod spreading;
 mod vouching;
 
@@ -331,11 +331,6 @@ impl DirectoryClient {
     /// reply that keeps coming is never given up, since the next try would take as long.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.replicas()[slot];
-        if request.concerns_bars()
-            && replica.version(PING_AFTER + TRAVEL).await? < net::Level::SECOND
-        {
-            return Err(DirectoryError::Invalid("the replica runs release 0.3.0".into()));
-        }
         let expected_silence = match request {
             Request::Changes { cursor, .. } if self.paging().is_far_behind(*cursor) => {
                 paging::PATIENCE

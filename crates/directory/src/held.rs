@@ -129,12 +129,6 @@ impl HeldRevocations {
         true
     }
 
-    pub(crate) fn levels(&self) -> Vec<SealedRevocation> {
-        let seals = &self.contents().seals;
-        let all = seals.range(Revocation::Level(0)..=Revocation::Level(u16::MAX));
-        all.map(|(one, &seal)| SealedRevocation { revocation: one.clone(), seal }).collect()
-    }
-
     pub(crate) fn has_opened(&self, era: Era) -> bool {
         self.contents().seals.contains_key(&Revocation::Opened(era))
     }

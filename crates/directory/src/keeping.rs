@@ -9,7 +9,7 @@ use futures::future::join_all;
 use net::Endpoint;
 use tokio::time::timeout;
 
-use crate::keepers::{self, Word};
+use crate::keepers::Word;
 use crate::{DirectoryClient, HeldRevocations, Notice, NoticeBoard};
 
 /// A new leader has heard nobody yet.
@@ -36,7 +36,6 @@ async fn speak(
     held: &HeldRevocations,
     board: &NoticeBoard,
 ) {
-    endpoint.level().heard_above(keepers::LEVEL - 1).await;
     let mut changes = held.word.subscribe();
     loop {
         let own = changes.borrow_and_update().clone();

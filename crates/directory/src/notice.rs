@@ -10,8 +10,7 @@ use spectra::LabId;
 use crate::keepers::{Word, is_keeper};
 use crate::{DirectoryError, Era, SealedRevocation, extend_running_hash};
 
-/// Level 15 knows only retirements, which have no tag. No lab's id begins with these bytes, so its
-/// nodes ignore what does.
+/// Retirements have no tag, and no lab's id begins with these bytes.
 const TAGGED: [u8; 5] = [0xff; 5];
 
 /// What nodes pass on to each other.

@@ -330,11 +330,9 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
-    /// Whether it is well, and its era is still closed. An older replica may have a stale note.
+    /// Whether it is well, and its era is still closed.
     pub fn awaits_keepers(&self) -> bool {
-        self.phase.is_serving()
-            && !self.waiting_for.is_empty()
-            && self.build.supports(crate::keepers::LEVEL)
+        self.phase.is_serving() && !self.waiting_for.is_empty()
     }
 }
 

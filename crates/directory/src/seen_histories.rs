@@ -11,9 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::storage::file;
-use crate::{
-    Delta, DirectoryClient, DirectoryError, Era, HeldRevocations, Loss, LossMark, Sighting, Witness,
-};
+use crate::{Delta, DirectoryClient, Era, HeldRevocations, LossMark, Witness};
 
 /// Between two writes, and between two calls about the same labs.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -103,7 +101,7 @@ async fn keep_asking(directory: DirectoryClient, seen: watch::Sender<Seen>) {
             let _ = changes.changed().await;
             continue;
         }
-        if let Ok(reply) = ask(&directory, &asked).await {
+        if let Ok(reply) = directory.review_losses(&asked).await {
             seen.send_modify(|seen| seen.witness.on_verdicts(&asked, &reply));
         }
         let _ = timeout(PAUSE, changes.wait_for(|seen| !seen.due.is_subset(&due))).await;
@@ -124,23 +122,6 @@ async fn keep_vouching(directory: DirectoryClient, mut changes: watch::Receiver<
             Err(_) => changes.mark_changed(),
         }
         sleep(PAUSE).await;
-    }
-}
-
-/// A replica of release 0.3.0 keeps no losses, and only notes that numbers were given anew.
-async fn ask(
-    directory: &DirectoryClient,
-    asked: &[(Loss, LossMark)],
-) -> Result<Vec<(Loss, LossMark)>, DirectoryError> {
-    match directory.review_losses(asked).await {
-        Err(DirectoryError::Forbidden(_)) => {
-            let histories = Vec::from_iter(asked.iter().filter_map(|(loss, _)| match loss.what {
-                Sighting::Deposits(history) => Some((loss.lab, history)),
-                Sighting::Removal(_) => None,
-            }));
-            directory.report_histories(&histories).await.map(|()| Vec::new())
-        }
-        reply => reply,
     }
 }
 

@@ -84,15 +84,7 @@ pub async fn run(
     let access =
         AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
-    let driver = Driver::start(
-        id,
-        boot,
-        storage.clone(),
-        directory.clone(),
-        revocations.clone(),
-        peers,
-        access.clone(),
-    );
+    let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
     let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {
         let own = endpoint.identity().clone();
@@ -120,7 +112,6 @@ pub async fn run(
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));
     tokio::spawn(curators::bare_numbers::vouch_forever(id, driver.clone(), directory.clone()));
-    tokio::spawn(chores::level::offer_marks_once_raised(driver.clone(), endpoint.clone()));
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 

@@ -82,7 +82,7 @@ impl PeerService {
                 link.send(Message::Compare(own, storage.names.own_key, storage.memory.capacity()))
                     .await
             }
-            // The sender's record may be one that a restore has undone. Only nodes of 0.3.0 heed it.
+            // The sender's record may be one that a restore has undone. So it is not heeded.
             Message::Offer(digest, _recorded) => self.keep(link, digest).await,
             Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {
                 true => link.send_file(storage, digest).await,

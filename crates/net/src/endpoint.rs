@@ -418,6 +418,13 @@ impl Endpoint {
         if let Err(NetError::Version { theirs, .. }) = greeting {
             let old = TooOld { node: peer.clone(), newest: theirs, last_try: Instant::now() };
             self.0.peers.lock().too_old.insert(peer.serial, old);
+            // In its own version, or it would read no further.
+            let advice = format!(
+                "this release is too old for the peer, which speaks wire version {ours}; install \
+                 the newest `spectramesh`, as docs/guide/upgrading.md says"
+            );
+            secured.greet(theirs, &Welcome::Err(advice)).await?;
+            return Err(NetError::Version { ours, theirs });
         }
         let version = greeting.as_ref().map_or(ours.newest, |(version, _)| *version);
         let hello = greeting.map(|(_, hello)| hello);

@@ -24,7 +24,10 @@ pub enum NetError {
     Revoked(String),
     #[error("connection refused: {0}")]
     Refused(String),
-    #[error("the peer speaks wire version {theirs} and this node {ours}; upgrade the older one")]
+    #[error(
+        "the peer speaks wire version {theirs} and this node {ours}; upgrade the older one, as \
+         docs/guide/upgrading.md says"
+    )]
     Version { ours: crate::WireVersions, theirs: u16 },
     #[error("the peer sent a frame of {length} bytes, and at most {limit} are allowed")]
     FrameTooLarge { length: usize, limit: usize },

@@ -11,21 +11,31 @@ use tokio::sync::watch;
 pub struct Level {
     heard: watch::Sender<u16>,
     in_force: AtomicU16,
+    found_dropped: watch::Sender<bool>,
 }
 
 impl Default for Level {
     fn default() -> Level {
-        Level { heard: watch::Sender::new(Level::FIRST), in_force: AtomicU16::new(Level::FIRST) }
+        Level {
+            heard: watch::Sender::new(Level::FIRST),
+            in_force: AtomicU16::new(Level::SECOND),
+            found_dropped: watch::Sender::new(false),
+        }
     }
 }
 
 impl Level {
-    /// That of release 0.3, and of every mesh from then or before until its level is raised.
+    /// That of release 0.3, and of every disk from then or before. No node serves at it any more.
     pub const FIRST: u16 = 15;
     /// That of release 0.4.
     pub const SECOND: u16 = 16;
     /// That of release 0.5.
     pub const THIRD: u16 = 17;
+
+    /// What to tell an operator whose mesh serves at the first level.
+    pub const DROPPED: &str = "the mesh is at level 15, which this release has dropped. Run \
+                               `spectramesh admin raise-level` while its nodes run 0.4.0, and upgrade \
+                               them after that. Or stop all replicas, and start them with this release";
 
     /// The highest that the mesh is known to have reached. It may be beyond this release.
     pub fn heard(&self) -> u16 {
@@ -38,6 +48,15 @@ impl Level {
 
     pub async fn heard_above(&self, level: u16) {
         let _ = self.heard.subscribe().wait_for(|heard| *heard > level).await;
+    }
+
+    /// Notes that the directory serves at a level which this release no longer has.
+    pub fn find_dropped(&self) {
+        self.found_dropped.send_replace(true);
+    }
+
+    pub async fn found_dropped(&self) {
+        let _ = self.found_dropped.subscribe().wait_for(|is_found| *is_found).await;
     }
 
     /// The level whose formats and options this node may use.

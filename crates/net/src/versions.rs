@@ -16,9 +16,9 @@ pub struct WireVersions {
 }
 
 impl WireVersions {
-    /// Raise `newest` when a release changes any message or file. A version may be dropped only a
-    /// year after the next one was released, since labs may lag by so much.
-    pub const SPOKEN: WireVersions = WireVersions { oldest: 15, newest: 17 };
+    /// Raise `newest` when a release changes any message or file. `oldest` is the newest of the
+    /// release before, since a lab may lag by one release.
+    pub const SPOKEN: WireVersions = WireVersions { oldest: 16, newest: 17 };
 }
 
 impl fmt::Display for WireVersions {
@@ -83,7 +83,10 @@ mod tests {
     #[tokio::test]
     async fn ends_that_have_no_version_in_common_name_their_versions() {
         let error = link((14, 15), (16, 17)).await.unwrap_err().to_string();
-        assert!(error.contains("wire version 17 and this node 14 to 15"), "{error}");
+        assert!(
+            error.contains("too old for the peer, which speaks wire version 16 to 17"),
+            "{error}"
+        );
         let error = link((16, 17), (14, 15)).await.unwrap_err().to_string();
         assert!(error.contains("wire version 15 and this node 16 to 17"), "{error}");
     }

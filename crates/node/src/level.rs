@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow, ensure};
 use net::{Endpoint, Level, Role};
 
 const FILE: &str = "level";
-/// A note has no checksum, since 0.3.0 must read it. Damage can turn it into another number.
+/// A note has no checksum, since every release must read it. Damage can turn it into another number.
 const NOTES: [&str; 2] = [FILE, "level.copy"];
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
@@ -91,8 +91,16 @@ pub(crate) async fn follow(data_dir: PathBuf, endpoint: Endpoint) {
     }
 }
 
+/// Ready once this release cannot serve at the mesh's level.
+pub(crate) async fn unsupported(endpoint: &Endpoint) -> anyhow::Error {
+    tokio::select! {
+        error = too_old(endpoint) => error,
+        () = endpoint.level().found_dropped() => anyhow!(Level::DROPPED),
+    }
+}
+
 /// Ready once the mesh's level is beyond this release, unless the node is a lab's. Labs may lag.
-pub(crate) async fn too_old(endpoint: &Endpoint) -> anyhow::Error {
+async fn too_old(endpoint: &Endpoint) -> anyhow::Error {
     let (build, role) = (endpoint.build(), endpoint.identity().role);
     endpoint.level().heard_above(build.versions.newest).await;
     let level = endpoint.level().heard();
@@ -117,13 +125,13 @@ mod tests {
 
     use super::*;
 
-    const FIRST: u16 = Level::FIRST;
+    const OLD: u16 = Level::SECOND;
 
     fn node(identity: Identity, newest: u16) -> Endpoint {
         let (keys, folder) =
             (Authority::generate().unwrap().issue(&identity, &[]), tempdir().unwrap());
         let config = keys.unwrap().save(folder.path()).unwrap();
-        Endpoint::speaking(WireVersions { oldest: FIRST, newest }, &config).unwrap()
+        Endpoint::speaking(WireVersions { oldest: OLD, newest }, &config).unwrap()
     }
 
     fn lab(newest: u16) -> Endpoint {
@@ -141,36 +149,36 @@ mod tests {
 
     #[tokio::test]
     async fn a_folder_can_go_back_until_a_level_is_in_force_that_the_release_lacks() {
-        let (folder, newer) = (tempdir().unwrap(), lab(FIRST + 1));
+        let (folder, newer) = (tempdir().unwrap(), lab(OLD + 1));
         resume(folder.path(), &newer).unwrap();
         tokio::spawn(follow(folder.path().into(), newer.clone()));
         tokio::task::yield_now().await;
-        resume(folder.path(), &lab(FIRST)).unwrap();
+        resume(folder.path(), &lab(OLD)).unwrap();
 
         // A lab that lags marks its folder only with what it can write.
-        newer.level().hear(FIRST + 2);
-        comes_into_force(&newer, FIRST + 1).await;
-        let error = resume(folder.path(), &lab(FIRST)).unwrap_err().to_string();
-        assert!(error.contains("has run at level 16") && error.contains("(level 15)"), "{error}");
-        let restarted = lab(FIRST + 1);
+        newer.level().hear(OLD + 2);
+        comes_into_force(&newer, OLD + 1).await;
+        let error = resume(folder.path(), &lab(OLD)).unwrap_err().to_string();
+        assert!(error.contains("has run at level 17") && error.contains("(level 16)"), "{error}");
+        let restarted = lab(OLD + 1);
         resume(folder.path(), &restarted).unwrap();
-        assert_eq!(restarted.level().in_force(), FIRST + 1);
+        assert_eq!(restarted.level().in_force(), OLD + 1);
     }
 
     #[tokio::test]
     async fn damage_to_one_file_neither_stops_a_node_nor_changes_its_level() {
-        let (folder, node) = (tempdir().unwrap(), lab(FIRST + 1));
-        node.level().hear(FIRST + 1);
+        let (folder, node) = (tempdir().unwrap(), lab(OLD + 1));
+        node.level().hear(OLD + 1);
         tokio::spawn(follow(folder.path().into(), node.clone()));
-        comes_into_force(&node, FIRST + 1).await;
+        comes_into_force(&node, OLD + 1).await;
         for file in std::fs::read_dir(folder.path()).unwrap() {
             let path = file.unwrap().path();
             let whole = std::fs::read(&path).unwrap();
-            for damaged in [&b"56\n"[..], b"12\n", b"15\n", b"1", b"", b"1\xb6\n"] {
+            for damaged in [&b"56\n"[..], b"12\n", b"16\n", b"1", b"", b"1\xb6\n"] {
                 std::fs::write(&path, damaged).unwrap();
-                let restarted = lab(FIRST + 1);
+                let restarted = lab(OLD + 1);
                 resume(folder.path(), &restarted).unwrap();
-                assert_eq!(restarted.level().in_force(), FIRST + 1);
+                assert_eq!(restarted.level().in_force(), OLD + 1);
             }
             std::fs::write(&path, whole).unwrap();
         }
@@ -178,24 +186,24 @@ mod tests {
 
     #[test]
     fn only_two_notes_that_agree_stop_a_node() {
-        for (copy, starts) in [("56\n", false), ("1\0\n", true), ("17\n", true), ("", true)] {
+        for (copy, starts) in [("56\n", false), ("1\0\n", true), ("18\n", true), ("", true)] {
             let folder = tempdir().unwrap();
             for (name, text) in NOTES.into_iter().zip(["56\n", copy]) {
                 std::fs::write(folder.path().join(name), text).unwrap();
             }
-            assert_eq!(resume(folder.path(), &lab(FIRST + 1)).is_ok(), starts, "{copy:?}");
+            assert_eq!(resume(folder.path(), &lab(OLD + 1)).is_ok(), starts, "{copy:?}");
         }
     }
 
     #[tokio::test]
     async fn a_damaged_note_is_written_again_so_that_an_older_release_still_refuses() {
-        let (folder, node) = (tempdir().unwrap(), lab(FIRST + 1));
-        note(folder.path(), FIRST + 1).unwrap();
+        let (folder, node) = (tempdir().unwrap(), lab(OLD + 1));
+        note(folder.path(), OLD + 1).unwrap();
         std::fs::write(folder.path().join(FILE), "\0\0\0").unwrap();
         resume(folder.path(), &node).unwrap();
         tokio::spawn(follow(folder.path().into(), node));
         let mended = async {
-            while read_note(&folder.path().join(FILE)).unwrap() != Some(FIRST + 1) {
+            while read_note(&folder.path().join(FILE)).unwrap() != Some(OLD + 1) {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
         };
@@ -204,22 +212,22 @@ mod tests {
 
     #[tokio::test]
     async fn a_level_is_not_in_force_while_the_folder_cannot_be_marked() {
-        let (folder, newer) = (tempdir().unwrap(), lab(FIRST + 1));
+        let (folder, newer) = (tempdir().unwrap(), lab(OLD + 1));
         std::fs::create_dir(folder.path().join(FILE)).unwrap();
-        newer.level().hear(FIRST + 1);
+        newer.level().hear(OLD + 1);
         tokio::spawn(follow(folder.path().into(), newer.clone()));
         tokio::time::sleep(Duration::from_millis(300)).await;
-        assert_eq!(newer.level().in_force(), FIRST);
+        assert_eq!(newer.level().in_force(), OLD);
         std::fs::remove_dir(folder.path().join(FILE)).unwrap();
-        comes_into_force(&newer, FIRST + 1).await;
+        comes_into_force(&newer, OLD + 1).await;
     }
 
     #[tokio::test]
     async fn only_a_lab_goes_on_below_the_level() {
-        let gateway = node(Identity::node(Role::Gateway, "g"), FIRST);
+        let gateway = node(Identity::node(Role::Gateway, "g"), OLD);
         assert!(too_old(&gateway).now_or_never().is_none());
-        let stops = [gateway, lab(FIRST)].map(|endpoint| {
-            endpoint.level().hear(FIRST + 1);
+        let stops = [gateway, lab(OLD)].map(|endpoint| {
+            endpoint.level().hear(OLD + 1);
             too_old(&endpoint).now_or_never().is_some()
         });
         assert_eq!(stops, [true, false]);

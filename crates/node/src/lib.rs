@@ -75,11 +75,11 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
 
     let hangup = signal(SignalKind::hangup())?;
     tokio::spawn(enrolment::keep_current(endpoint.clone(), config.registrar.clone(), hangup));
-    let (signal, own, mut too_old) = (stop_signal()?, endpoint.clone(), None);
+    let (signal, own, mut unsupported) = (stop_signal()?, endpoint.clone(), None);
     let shutdown = async {
         tokio::select! {
             () = signal => {}
-            error = level::too_old(&own) => too_old = Some(error),
+            error = level::unsupported(&own) => unsupported = Some(error),
         }
     };
     tracing::info!(node = identity.name, %role, "starting");
@@ -92,7 +92,7 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
             lab::run(own, &config.data_dir, open_tree, library, endpoint.clone(), shutdown).await
         }
     }?;
-    too_old.map_or(Ok(()), Err)
+    unsupported.map_or(Ok(()), Err)
 }
 
 /// Ready at SIGINT or SIGTERM.

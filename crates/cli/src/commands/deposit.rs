@@ -124,12 +124,8 @@ async fn with_deposits_so_far(
     tag: Option<String>,
     lab: &client::Lab,
 ) -> Result<Option<String>, client::Error> {
-    match lab.removals().await {
-        Ok(now) => Ok(Some(format!("{}/{}/{}", tag.unwrap_or(now.tag), now.deposits, now.kept))),
-        // A lab of 0.3.0.
-        Err(client::Error::Rejected(problem)) if problem.status == 404 => Ok(tag),
-        Err(error) => Err(error),
-    }
+    let now = lab.removals().await?;
+    Ok(Some(format!("{}/{}/{}", tag.unwrap_or(now.tag), now.deposits, now.kept)))
 }
 
 /// The withdrawals that came before this command. If the lab does not say at once, none is known to.

@@ -157,8 +157,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         eprintln!("{} refuses the file {digest} from now on.", printable(&lab_name));
         if !saved.in_directory {
             eprintln!(
-                "warning: only the lab's disks remember that, as they do until the lab is upgraded and \
-                 the mesh is at level 16. If they are lost, repeat this command before any deposit."
+                "warning: only the lab's disks remember that, since the directory keeps no more of \
+                 its digests. If they are lost, repeat this command before any deposit."
             );
         }
     }

@@ -328,7 +328,7 @@ impl Prepared {
     /// If it fails with a [`question`], it can be sent again with the answer.
     pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
         let mut saved = self.get_receipt(lab, answer).await?;
-        // A deposit that was there before keeps its context, and a lab of 0.3.0 inherits all fields.
+        // A deposit that was there before keeps its context.
         let is_emptied = |field: &&String| self.context.get(*field).is_some_and(String::is_empty);
         saved.warnings.extend(saved.context.keys().filter(is_emptied).map(|field| {
             format!(

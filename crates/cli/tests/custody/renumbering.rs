@@ -117,10 +117,6 @@ async fn a_number_given_after_all_were_down_needs_its_digest_and_an_earlier_one_
     assert_eq!(curator.deposit(3).await, 3);
     assert_eq!(curator.delete("deposits/2").await, 428);
     assert_eq!(curator.delete("deposits/4").await, 404);
-    // `withdraw 2 --yes` of 0.3.0 would take the digest from a list that came within 5 s.
-    let (asked, line) = (std::time::Instant::now(), "GET /v1/deposits?confirmed=true");
-    assert_eq!(curator.status_with(line, "User-Agent: spectramesh/0.3.0", &[]).await, 200);
-    assert!(asked.elapsed().as_secs() > 5);
     let refusal = |line: String| refusal_of(&lab, &line);
     assert!(refusal(format!("withdraw 2 --lab {LAB}")).unwrap().contains("by its digest"));
     assert!(refusal(format!("admin retire {LAB} 3")).unwrap().contains("Add --digest"));

@@ -6,7 +6,6 @@ use std::path::Path;
 use api::DepositReceipt;
 use spectra::{Entry, Revision};
 use tempfile::TempDir;
-use testbed::mesh::MeshOptions;
 
 use crate::lab::*;
 use crate::old_deposits::{save_as_read_by, save_named};
@@ -463,60 +462,6 @@ async fn a_withdrawn_reading_comes_back_beside_a_live_one_if_both_are_named() {
     says(&deposit(&curator, &folder, 1, "--beside 2").await, "add --replace=1");
     says(&deposit(&curator, &folder, 1, "--beside 2 --replace=1").await, "as deposit 3,");
     assert_eq!(live(&curator).await, [2, 3]);
-}
-
-/// Sends `file(seed)` as a conversion. Says whether its record has all that 0.3.0 compares.
-async fn is_recorded_as_by_030(lab: &Lab, seed: u32) -> bool {
-    let (folder, digest) = (tempfile::tempdir().unwrap(), blake3::hash(&file(seed)).to_hex());
-    let path = folder.path().join("run.mgf");
-    fs::write(&path, file(seed)).unwrap();
-    let [sources, origin] = [1, 2].map(|it| format!("{it}{seed}").repeat(32));
-    let upload = client::Upload {
-        file: &fs::File::open(path).unwrap(),
-        name: "run.mgf",
-        skip_invalid: false,
-        sources: Some(&sources),
-        converted_from: Some(&origin),
-        marks: &[],
-        only_new: false,
-        seen: None,
-        measured_at: None,
-        answer: &api::Answer::default(),
-        context: &Default::default(),
-    };
-    let client = lab.curator(LAB).client();
-    eventually(async || client.deposit(upload).await.map_err(|it| it.to_string())).await;
-    let ledger = fs::read_to_string(lab.data(LAB).join("ledger")).unwrap();
-    let has = |second_half: &str| ledger.contains(&format!("={}{second_half}", &digest[..16]));
-    assert_ne!(has(&digest[16..32]), has(&origin[..16]), "{ledger}");
-    has(&digest[16..32])
-}
-
-#[tokio::test]
-async fn a_record_has_no_origin_while_its_node_can_go_back_to_030() {
-    let home = tempfile::tempdir().unwrap();
-    net::Authority::at_level(net::Level::FIRST).unwrap().save(home.path()).unwrap();
-    let authority = Some(home.path().to_owned());
-    let lab = Lab::with(MeshOptions { authority, ..MeshOptions::default() }).await;
-    assert!(is_recorded_as_by_030(&lab, 1).await);
-
-    let admin = lab.mesh.directory().unwrap();
-    eventually(async || admin.raise_level(net::Level::SECOND).await.map_err(|it| it.to_string()))
-        .await;
-    eventually(async || fs::metadata(lab.data(LAB).join("level")).map_err(|it| it.to_string()))
-        .await;
-    assert!(!is_recorded_as_by_030(&lab, 2).await);
-}
-
-#[tokio::test]
-async fn a_record_has_no_origin_while_an_unheard_peer_may_run_030() {
-    let mut lab = Lab::of_nodes(3).await;
-    let marker = lab.data(LAB).join("old-uploads-settled");
-    eventually(async || fs::metadata(&marker).map_err(|it| it.to_string())).await;
-    lab.mesh.kill(NODES[2]);
-    assert!(!is_recorded_as_by_030(&lab, 1).await);
-    lab.reboot(LAB, |_| ());
-    assert!(is_recorded_as_by_030(&lab, 2).await);
 }
 
 #[tokio::test]

@@ -101,11 +101,7 @@ async fn a_revoked_node_says_so_and_a_new_invitation_gives_it_a_new_key() {
     operator.run(&format!("deposit run.mgf --url http://{listen} --token {token}"));
     eventually("the lab is well", health, |(status, _)| *status == 200).await;
 
-    // As version 0.1 left the folder.
-    let mut files = fs::read_dir(operator.path("hill")).unwrap().map(|file| file.unwrap().path());
-    let request = files.find(|path| path.extension().is_some_and(|it| it == "csr"));
     let revoked_key = key();
-    fs::rename(request.unwrap(), operator.path("hill/node.csr")).unwrap();
     assert!(operator.run(&join).contains("nothing was changed"));
 
     operator.run("admin revoke-certificate hill");
@@ -147,8 +143,8 @@ async fn an_invitation_is_not_spent_on_a_node_that_no_curator_could_reach() {
     invite("moor");
     let path = operator.path("moor.invitation");
     let text = fs::read_to_string(&path).unwrap();
-    fs::write(path, text.replace("version = 2", "version = 1").replace("hosts = []", "")).unwrap();
-    operator.run(&join("moor", "127.0.0.1:7500"));
+    fs::write(path, text.replace("version = 3", "version = 1").replace("hosts = []", "")).unwrap();
+    assert!(operator.fail(&join("moor", "127.0.0.1:7500")).contains("administrator for another"));
 }
 
 #[tokio::test]

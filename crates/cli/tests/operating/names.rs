@@ -87,7 +87,6 @@ async fn a_newcomer_does_not_get_a_members_name() {
         assert!(office.refuses(&format!("{terms} --node other")).contains("already a member"));
         office.invite(terms, "doubtful");
         assert!(operator.fail(&join("doubtful", "newcomer")).contains("already a member"));
-        assert!(office.read("doubtful").starts_with("version = 3"), "0.3.0 would take it");
     }
 
     operator.run("admin revoke-certificate smith");
@@ -248,26 +247,8 @@ async fn without_replace_a_key_ends_only_in_its_own_folder() {
     for folder in ["second", "old"] {
         assert!(operator.fail(&join("again", folder)).contains("--replace"));
     }
-    assert!(office.read("again").starts_with("version = 3"), "0.3.0 would take it");
     assert_eq!(office.are_live(["running"]).await, [true]);
     assert!(operator.run(&join("again", "running")).contains("new key"));
-}
-
-#[tokio::test]
-async fn an_earlier_releases_invitation_works_and_revokes_nothing() {
-    let office @ Office { operator, .. } = &Office::open().await;
-    office.invite("hill --node far --contact bo@far.example", "rival");
-    office.admit("hill --contact ada@hill.example", "first");
-    office.invite("hill --replace", "key");
-    office.invite("hill --node hill-2 --contact ada@hill.example", "further");
-    for file in ["rival", "key", "further"] {
-        office.strip_record_of(file);
-    }
-    assert!(operator.fail(&join("rival", &format!("far {PEERS}"))).contains("already a member"));
-    operator.run(&join("further", &format!("second {PEERS}")));
-    fs::copy(operator.path("first/node.pem"), operator.path("node.pem")).unwrap();
-    assert!(operator.run(&join("key", "first")).contains("new key"));
-    assert_eq!(office.are_live([".", "first", "second"]).await, [true; 3]);
 }
 
 #[tokio::test]
@@ -275,18 +256,6 @@ async fn a_second_invitation_that_could_not_be_used_is_not_written() {
     let office = Office::open().await;
     office.invite("hill --contact ada@hill.example", "first");
     assert!(office.refuses("hill --node hill-2").contains("--add-node"));
-}
-
-#[tokio::test]
-async fn an_earlier_registrar_cannot_read_a_replacement() {
-    let office = Office::open().await;
-    office.admit("hill", "hill");
-    office.invite("hill --replace", "key");
-    let can_read = |file| {
-        let record: toml::Table = office.read(&office.record_of(file)).parse().unwrap();
-        record["made"].clone().try_into::<std::time::SystemTime>().is_ok()
-    };
-    assert_eq!(["last", "key"].map(can_read), [true, false]);
 }
 
 #[tokio::test]
@@ -321,13 +290,15 @@ async fn a_revoked_nodes_replacement_must_know_of_a_node_that_joined_meanwhile()
 }
 
 #[tokio::test]
-async fn an_earlier_join_cannot_replace_an_unknown_node() {
+async fn an_invitation_that_0_3_0_wrote_is_refused_and_replaces_no_key() {
     let office = Office::open().await;
-    office.admit("hill", "hill");
-    for (node, version) in [("hill", "version = 2"), ("hill-new", "version = 3")] {
-        office.invite(&format!("hill --node {node} --replace"), "key");
-        assert!(office.read("key").starts_with(version), "{node}");
-    }
+    office.admit("hill", "old");
+    office.invite("hill --replace", "key");
+    office.strip_record_of("key");
+    assert!(office.operator.fail(&join("key", "new")).contains("0.3.0 or an earlier one wrote"));
+    assert_eq!(office.are_live(["old"]).await, [true]);
+    office.admit("hill --replace", "new");
+    assert_eq!(office.are_live(["old", "new"]).await, [false, true]);
 }
 
 #[tokio::test]

@@ -105,11 +105,8 @@ impl DirectoryClient {
     }
 
     /// Shuts out every token of this name that a backup may bring back, until the researcher is
-    /// admitted again. It does nothing in a mesh whose level lacks that.
+    /// admitted again.
     pub async fn dismiss_by_name(&self, name: &str) -> Result<(), DirectoryError> {
-        if self.roster().await?.level < net::Level::SECOND {
-            return Ok(());
-        }
         let (subject, now) = (Exclusion::Dismissal(name.to_owned()), self.cursor().await?.stamp());
         self.record_revocations(vec![Revocation::Excluded(subject, now)]).await
     }
@@ -181,6 +178,15 @@ impl DirectoryClient {
 
     /// Linearizable; for administrators.
     pub async fn roster(&self) -> Result<Roster, DirectoryError> {
+        let roster = self.roster_at_any_level().await?;
+        match roster.level < self.endpoint().build().versions.oldest {
+            true => Err(DirectoryError::Invalid(net::Level::DROPPED.into())),
+            false => Ok(roster),
+        }
+    }
+
+    /// For the commands that help with raising a level which this release has dropped.
+    pub async fn roster_at_any_level(&self) -> Result<Roster, DirectoryError> {
         match self.call(Request::Roster).await? {
             Reply::Roster(roster) => Ok(roster),
             _ => Err(out_of_turn()),

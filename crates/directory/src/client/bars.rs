@@ -3,17 +3,10 @@
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::{LabChange, MAX_BARS_AT_ONCE};
-use crate::{DirectoryError, Era, HeldRevocations};
-
-impl Request {
-    /// Whether a replica of 0.3.0 could not read it.
-    pub(super) fn concerns_bars(&self) -> bool {
-        matches!(self, Request::Bars { .. } | Request::ForLab(_, LabChange::Bar(_)))
-    }
-}
+use crate::{DirectoryError, Era};
 
 impl DirectoryClient {
-    /// Says no if the directory keeps none, as below level 16, or no more.
+    /// Says no if the directory keeps no more.
     pub async fn bar(&self, digests: &[[u8; 32]]) -> Result<bool, DirectoryError> {
         for some in digests.chunks(MAX_BARS_AT_ONCE) {
             match self.change_lab(LabChange::Bar(some.to_vec())).await {
@@ -22,23 +15,6 @@ impl DirectoryClient {
             };
         }
         Ok(true)
-    }
-
-    /// Likewise, but a directory that has only lost its level in a restore is first given that back.
-    pub async fn bar_at_known_level(
-        &self,
-        digests: &[[u8; 32]],
-        held: &HeldRevocations,
-    ) -> Result<bool, DirectoryError> {
-        let (is_kept, levels) = (self.bar(digests).await?, held.levels());
-        if is_kept || levels.is_empty() {
-            return Ok(is_kept);
-        }
-        match self.give_back(&levels).await {
-            Err(DirectoryError::Invalid(_)) => Ok(false),
-            Err(error) => Err(error),
-            Ok(()) => self.bar(digests).await,
-        }
     }
 
     /// All of the certificate's lab, with the era in which the directory has them.

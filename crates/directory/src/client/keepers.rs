@@ -16,20 +16,12 @@ impl DirectoryClient {
     /// Opens the era, and makes a panel of the keepers that are present. **A removal that only the
     /// others have saved is undone until one of them returns.**
     pub async fn give_up_silent_keepers(&self) -> Result<(), DirectoryError> {
-        if self.status().await.iter().flatten().any(|it| !it.build.supports(keepers::LEVEL)) {
-            let reason =
-                format!("below level {}, the directory waits for no keepers", keepers::LEVEL);
-            return Err(DirectoryError::Invalid(reason));
-        }
         self.ask_of_keepers(KeeperCall::GoOnWithoutTheRest).await.map(drop)
     }
 
     /// Those of these gateways and aggregators that have still to get a seat. Until none has, a new
     /// mesh bears the loss of fewer nodes than it should.
     pub async fn unseated_among(&self, names: Awaited) -> Result<Awaited, DirectoryError> {
-        if self.roster().await?.level < keepers::LEVEL {
-            return Ok(Awaited::new());
-        }
         self.ask_of_keepers(KeeperCall::WhoIsUnseated(names)).await
     }
 
@@ -54,9 +46,7 @@ impl DirectoryClient {
 
     /// A keeper calls this before it stops on purpose, and goes on saving meanwhile. It takes at most a second.
     pub async fn take_leave(&self, keeper: &Endpoint) {
-        if keeper.level().in_force() >= keepers::LEVEL {
-            let _ = timeout(keepers::TIME_TO_LEAVE, self.announce_leave(keeper)).await;
-        }
+        let _ = timeout(keepers::TIME_TO_LEAVE, self.announce_leave(keeper)).await;
     }
 
     /// It tries once, so that a directory which is down holds up no stop.
@@ -65,7 +55,7 @@ impl DirectoryClient {
         self.ask_preferred(&Request::Keepers(leaving)).await.map(drop)
     }
 
-    /// The latest signed notices of removals, for an administrator to hand on. It needs level 16.
+    /// The latest signed notices of removals, for an administrator to hand on.
     pub async fn notices(&self) -> Result<Vec<Vec<u8>>, DirectoryError> {
         match self.call(Request::Notices).await? {
             Reply::Notices(all) => Ok(all),

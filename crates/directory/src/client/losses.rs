@@ -1,16 +1,14 @@
 //! The calls by which a lab's [losses](crate::Loss) are found, mended and accepted.
 
-use spectra::{History, LabId};
+use spectra::LabId;
 
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::MAX_MEMBERS_AT_ONCE;
-use crate::{Command, Delta, DirectoryError, Loss, LossMark, Losses};
+use crate::{Command, DirectoryError, Loss, LossMark, Losses};
 
 impl DirectoryClient {
     /// Has these judged. Returns every record of their labs, and the suspicions that got no verdict.
-    /// A replica of release 0.3.0 answers a gateway or a lab with `Forbidden`. It stores an
-    /// administrator's records unjudged.
     pub(crate) async fn review_losses(
         &self,
         asked: &[(Loss, LossMark)],
@@ -20,36 +18,10 @@ impl DirectoryClient {
             let records = some.iter().map(|(loss, mark)| loss.record(*mark)).collect();
             match self.call(Request::Administer(Command::RevokeAgain(records))).await? {
                 Reply::Delta(delta) => all.extend(Loss::among(&delta.revocations)),
-                Reply::Done => all.extend(self.read_losses(some).await?),
                 _ => return Err(out_of_turn()),
             }
         }
         Ok(all)
-    }
-
-    /// Such a replica lists the records of these labs only among all its changes.
-    pub(crate) async fn read_losses(
-        &self,
-        asked: &[(Loss, LossMark)],
-    ) -> Result<Vec<(Loss, LossMark)>, DirectoryError> {
-        let (mut all, mut page) = (Vec::new(), Delta::default());
-        while !page.complete {
-            page = self.changes_since(page.cursor).await?;
-            all.extend(Loss::among(&page.revocations));
-        }
-        all.retain(|(loss, _)| asked.iter().any(|it| it.0.lab == loss.lab));
-        Ok(all)
-    }
-
-    /// All that such a replica can be told. It fails if one of the labs has not confirmed its records.
-    pub(crate) async fn report_histories(
-        &self,
-        seen: &[(LabId, History)],
-    ) -> Result<(), DirectoryError> {
-        for some in seen.chunks(MAX_MEMBERS_AT_ONCE) {
-            self.call(Request::ReportHistories(some.to_vec())).await?;
-        }
-        Ok(())
     }
 
     /// A lab's losses, once those that it has made good are closed. For that lab and administrators.

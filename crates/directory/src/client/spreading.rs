@@ -8,7 +8,7 @@ use net::{Identity, Role};
 use tokio::time::{Instant, sleep};
 
 use super::{DirectoryClient, out_of_turn};
-use crate::keepers::{self, Awaited, KeeperCall, has_restarted};
+use crate::keepers::{Awaited, KeeperCall, has_restarted};
 use crate::protocol::{Reply, Request};
 use crate::{Cursor, DirectoryError, Era, LastCheckIn};
 
@@ -58,13 +58,10 @@ impl DirectoryClient {
             let mut check_ins = self.last_check_ins().await;
             check_ins.retain(|seen| !revoked.covers(&seen.node));
             let certified = Vec::from_iter(certified.iter().filter(|node| !revoked.covers(node)));
-            let (mut keepers, mut silent) = Default::default();
-            if roster.level >= keepers::LEVEL {
-                (keepers, silent) = tokio::try_join!(
-                    self.awaited_to_save(latest),
-                    self.ask_of_keepers(KeeperCall::SilentGateways(latest, began.elapsed()))
-                )?;
-            }
+            let (keepers, silent) = tokio::try_join!(
+                self.awaited_to_save(latest),
+                self.ask_of_keepers(KeeperCall::SilentGateways(latest, began.elapsed()))
+            )?;
             let unheard = Unheard {
                 keepers,
                 ..unheard_among(&certified, &check_ins, silent, retired_at, latest)

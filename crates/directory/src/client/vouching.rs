@@ -1,8 +1,7 @@
-//! The calls about numbers that are in doubt after a restart. Below level 16 there are none.
+//! The calls about numbers that are in doubt after a restart.
 
 use std::ops::Range;
 
-use net::Level;
 use spectra::LabId;
 
 use super::{DirectoryClient, out_of_turn};
@@ -13,7 +12,7 @@ use crate::{DirectoryError, Era};
 impl DirectoryClient {
     /// This node has run `since` one era, and finds in this `era` all that it has seen of these labs.
     pub async fn vouch(&self, since: Era, era: Era, labs: &[LabId]) -> Result<(), DirectoryError> {
-        for some in labs.chunks(MAX_MEMBERS_AT_ONCE).take_while(|_| self.keeps_doubts()) {
+        for some in labs.chunks(MAX_MEMBERS_AT_ONCE) {
             self.call(Request::Vouch { since, era, labs: some.to_vec() }).await?;
         }
         Ok(())
@@ -25,9 +24,5 @@ impl DirectoryClient {
             Reply::NumbersInDoubt(numbers) => Ok(numbers),
             _ => Err(out_of_turn()),
         }
-    }
-
-    pub fn keeps_doubts(&self) -> bool {
-        self.0.endpoint.level().heard() >= Level::SECOND
     }
 }

@@ -108,13 +108,10 @@ impl Core {
 
     async fn compare_with(&self, slot: usize) {
         let Some((status, report)) = self.peers.report_of(slot).await else { return };
-        let pair = |it: &StateReport| self.machine.read().checkpoints.beside(&it.checkpoints);
-        let finding = match report.as_ref().map(pair) {
-            Some(None) => return,
-            Some(Some((own, theirs))) if own != theirs => Finding::Differs { own, theirs },
-            Some(Some(_)) => Finding::Agrees,
-            None => Finding::CannotTell,
-        };
+        let pair = self.machine.read().checkpoints.beside(&report.checkpoints);
+        let Some((own, theirs)) = pair else { return };
+        let finding =
+            if own == theirs { Finding::Agrees } else { Finding::Differs { own, theirs } };
         self.network.findings.send_modify(|findings| {
             if findings.note(slot, finding) {
                 tracing::error!(
@@ -123,7 +120,7 @@ impl Core {
                 );
             }
         });
-        if !report.is_some_and(|it| it.is_in_doubt) {
+        if !report.is_in_doubt {
             self.hand_over_if_in_doubt(status.id).await;
         }
     }

@@ -16,12 +16,7 @@ const FILE: &str = "rivals";
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
     Agrees,
-    Differs {
-        own: Fingerprint,
-        theirs: Fingerprint,
-    },
-    /// It runs 0.3.0. That passes for agreement, or the first replica to be upgraded could not serve.
-    CannotTell,
+    Differs { own: Fingerprint, theirs: Fingerprint },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,9 +56,7 @@ impl Findings {
     /// Says whether this is a new difference. Only an agreement ends one.
     pub fn note(&mut self, slot: usize, finding: Finding) -> bool {
         let has_differed = self.differences().any(|(other, ..)| other == slot);
-        if !has_differed || finding != Finding::CannotTell {
-            self.by_slot.insert(slot, finding);
-        }
+        self.by_slot.insert(slot, finding);
         !has_differed && matches!(finding, Finding::Differs { .. })
     }
 
@@ -99,7 +92,7 @@ impl Findings {
     fn differences(&self) -> impl Iterator<Item = (usize, &Fingerprint, &Fingerprint)> {
         self.by_slot.iter().filter_map(|(slot, finding)| match finding {
             Finding::Differs { own, theirs } => Some((*slot, own, theirs)),
-            Finding::Agrees | Finding::CannotTell => None,
+            Finding::Agrees => None,
         })
     }
 }
@@ -133,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn a_rival_that_goes_back_to_0_3_0_or_is_silent_after_a_restart_still_counts() {
+    fn a_rival_that_is_silent_after_a_restart_still_counts() {
         let of = |revision| Fingerprint { revision, revocations: 0, digest: [0; 16] };
         let folder = tempfile::tempdir().unwrap();
         let mut findings = Findings::open(folder.path(), 0, 3).unwrap();
@@ -142,7 +135,6 @@ mod tests {
 
         let mut findings = Findings::open(folder.path(), 0, 3).unwrap();
         findings.note(1, Finding::Agrees);
-        findings.note(2, Finding::CannotTell);
         assert_eq!(findings.verdict(), Verdict::InDoubt);
         findings.note(2, Finding::Agrees);
         assert_eq!(findings.verdict(), Verdict::Sound);

@@ -3,10 +3,10 @@
 mod heard;
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use net::{Identity, Role, Signed};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::timeout_at;
 
 use self::heard::Heard;
 use super::Core;
@@ -14,13 +14,7 @@ use super::peers::{Lane, PeerReply, PeerRequest};
 use crate::keepers::{
     Awaited, Keeper, KeeperCall, Panels, Standing, TIME_TO_LEAVE, Word, has_restarted, is_keeper,
 };
-use crate::protocol::Request;
-use crate::state::Amendment;
 use crate::{Command, Cursor, DirectoryError, Notice, Revocation};
-
-const LOOK_AGAIN: Duration = Duration::from_millis(25);
-/// The command of 0.3.0 turns to the next replica after 3 s.
-const PATIENCE_FOR_AN_OLD_COMMAND: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct Keepers {
@@ -32,24 +26,6 @@ pub struct Keepers {
 impl Keepers {
     fn heard(&self) -> MutexGuard<'_, Heard> {
         self.heard.lock().expect("noting a word does not panic")
-    }
-}
-
-/// Whether an administrator's call takes something away. A sheet revokes its old tokens by a call of its own.
-pub fn is_removal(request: &Request) -> bool {
-    match request {
-        Request::Amend { amendment: Amendment::AdmitResearcher(one), .. } => one.is_same_person,
-        Request::Amend { amendment, .. } => amendment.is_removal(),
-        Request::RetireByDigest { .. }
-        | Request::Administer(
-            Command::RetireDeposit { .. }
-            | Command::RevokeLab(_)
-            | Command::RevokeResearcher(_)
-            | Command::RevokeCertificate(_)
-            | Command::RevokeName { .. }
-            | Command::RevokeAgain(_),
-        ) => true,
-        _ => false,
     }
 }
 
@@ -74,17 +50,6 @@ impl Core {
         if !is_a_keepers {
             self.catch_up().await?;
         }
-        // The leader may then be of a release that cannot read the call.
-        if !self.machine.read().state.has_keepers() {
-            return Ok(Awaited::new());
-        }
-        self.ask_leader_of_keepers(call).await
-    }
-
-    async fn ask_leader_of_keepers(
-        self: &Arc<Core>,
-        call: KeeperCall,
-    ) -> Result<Awaited, DirectoryError> {
         match self.ask_leader(Lane::Control, PeerRequest::Keepers(call)).await? {
             PeerReply::Awaited(names) => Ok(names),
             _ => Err(DirectoryError::unavailable("the leader's reply does not match the request")),
@@ -114,22 +79,6 @@ impl Core {
             }
         }
         Ok(Awaited::new())
-    }
-
-    /// At any replica. A command of 0.3.0 does not ask who has saved its removal, so its reply waits.
-    pub async fn await_keepers_for_an_old_command(self: &Arc<Core>) -> Result<(), DirectoryError> {
-        let began = Instant::now();
-        self.catch_up().await?;
-        let cursor = self.machine.read().cursor();
-        while !self.ask_leader_of_keepers(KeeperCall::WhoHasSaved(cursor)).await?.is_empty() {
-            if began.elapsed() >= PATIENCE_FOR_AN_OLD_COMMAND {
-                let reason = "this is recorded, but too few gateways and aggregators have saved it \
-                              to outlast a restore; repeat it with the newest `spectramesh`";
-                return Err(DirectoryError::Invalid(reason.into()));
-            }
-            sleep(LOOK_AGAIN).await;
-        }
-        Ok(())
     }
 
     /// If most keepers stopped at once and unasked, those left could not change the panel.

@@ -13,14 +13,36 @@ use crate::revocation::SealKey;
 use crate::state::Command;
 
 impl Core {
-    /// What an empty log begins with, so that a new mesh has the newest level that its authority
-    /// and all its replicas know. A level is a revocation, and so needs the key that seals those.
-    pub fn founding_commands(&self, all: &[Option<PeerStatus>]) -> Vec<Command> {
+    /// What a recovery logs before its era begins. A new mesh gets the newest level that its authority
+    /// and all its replicas know. A log from before this release's oldest level gets that one, so that
+    /// its era ends under that level's rules. A level is a revocation, and so needs the key that seals those.
+    pub fn raising_commands(&self, all: &[Option<PeerStatus>], is_new: bool) -> Vec<Command> {
         let newest = all.iter().flatten().map(|one| one.build.versions.newest);
-        match newest.fold(self.endpoint.founding_level(), u16::min) {
-            ..=Level::FIRST => Vec::new(),
-            level => vec![Command::SetSealKey(SealKey::fresh()), Command::RaiseLevel(level)],
+        let founding = is_new.then(|| newest.fold(self.endpoint.founding_level(), u16::min));
+        let level = founding.unwrap_or(Level::FIRST).max(self.endpoint.build().versions.oldest);
+        let is_raised = |it| matches!(it, Command::RaiseLevel(logged) if logged >= level);
+        if self.machine.read().state.level() >= level || self.log.commands().any(is_raised) {
+            return Vec::new();
         }
+        vec![Command::SetSealKey(SealKey::fresh()), Command::RaiseLevel(level)]
+    }
+
+    /// Whether this release can serve beside these replicas. If not, its node is told to stop.
+    pub fn check_levels(&self, all: &[Option<PeerStatus>]) -> bool {
+        let (build, level) = (self.endpoint.build(), self.endpoint.level());
+        for one in all.iter().flatten() {
+            // Until a leader has applied an entry of its own term, its level may be out of date.
+            let applied_term = one.settled.applied.map(|last| last.leader_id.term);
+            if !build.supports(one.level) {
+                level.hear(one.level);
+                return false;
+            }
+            if one.leading && applied_term == Some(one.term) && one.level < build.versions.oldest {
+                level.find_dropped();
+                return false;
+            }
+        }
+        true
     }
 
     /// A gateway that is too old could overlook what a later level takes away from researchers. So it

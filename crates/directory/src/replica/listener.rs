@@ -9,12 +9,11 @@ use tokio::time::Instant;
 
 use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
-use super::keepers::is_removal;
 use super::peers::{MAX_PEER_FRAME, PeerAnswer, PeerRequest};
+use crate::Ending;
 use crate::protocol::{MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
 use crate::state::MAX_ADMIN_REQUEST;
 use crate::tree::registry::with_host;
-use crate::{Ending, keepers};
 
 impl Core {
     /// Never returns; dropping it drops every connection.
@@ -82,14 +81,7 @@ impl Core {
                 }
                 match allowance.charge(&request).await {
                     Ok(charge) => {
-                        let is_old_removal = version < keepers::LEVEL && is_removal(&request);
-                        let mut response = core.answer(&caller, request).await;
-                        if is_old_removal
-                            && response.is_ok()
-                            && core.machine.read().state.has_keepers()
-                        {
-                            response = core.await_keepers_for_an_old_command().await.and(response);
-                        }
+                        let response = core.answer(&caller, request).await;
                         (response.map(|reply| reply.in_version(version)), Some(charge))
                     }
                     Err(refusal) => (Err(refusal), None),

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use net::{Identity, Role};
-use spectra::{History, LabId};
 use tokio::time::timeout;
 
 use super::Core;
 use crate::state::Comparison;
-use crate::{Delta, DirectoryError, Loss, LossMark, Revocation, Sighting};
+use crate::{Delta, DirectoryError, Loss, LossMark, Revocation};
 
 /// One lab's missing file holds up the verdicts on the others for no longer than this.
 const WAIT_FOR_A_VOLUME: Duration = Duration::from_secs(2);
@@ -44,18 +43,6 @@ impl Core {
         let all = labs.into_iter().flat_map(|lab| state.losses_of(lab)).chain(unjudged);
         let revocations = all.filter_map(|(loss, mark)| state.sealed(&loss.record(mark))).collect();
         Ok(Delta { revocations, ..Delta::default() })
-    }
-
-    /// For a gateway of release 0.3.0, which hears no verdict.
-    pub async fn compare_histories(
-        self: &Arc<Core>,
-        seen: &[(LabId, History)],
-    ) -> Result<(), DirectoryError> {
-        let asked = seen.iter().map(|&(lab, seen)| Loss::suspected(lab, Sighting::Deposits(seen)));
-        match self.judge(&Vec::from_iter(asked)).await?.is_empty() {
-            true => Ok(()),
-            false => Err(DirectoryError::unavailable("a lab's records cannot be compared yet")),
-        }
     }
 
     /// Records the verdicts, and returns the suspicions that got none.

@@ -21,10 +21,7 @@ const TIME_FOR_ELECTIONS: Duration = Duration::from_secs(8);
 const OVERRIDE_LASTS: Duration = Duration::from_secs(30);
 const ABANDONED: &str = "the operator, since its disk has records that the other replicas lack. If they \
                          went back to a backup or gave this slot up, empty its `data_dir`, and start \
-                         it again. If not, keep it, and upgrade the others";
-/// Only a leader of 0.3.0 refuses such a replica.
-const AHEAD: &str = "an upgrade of the leader, whose state lacks changes that this replica has \
-                     applied; keep this replica's `data_dir`";
+                         it again. If not, keep it";
 const OUT_OF_REACH: &str = "calls from the other replicas, which cannot reach it; check its firewall, \
                             and its address in their `directory`";
 
@@ -56,10 +53,8 @@ impl Core {
             }
             let instance = self.instance();
             let peer_statuses = self.poll_peers().await;
-            let levels = peer_statuses.iter().flatten().map(|one| one.level);
-            if let Some(level) = levels.max().filter(|it| !self.endpoint.build().supports(*it)) {
+            if !self.check_levels(&peer_statuses) {
                 // The node now stops. Until then it must neither join nor recover.
-                self.endpoint.level().hear(level);
                 return std::future::pending().await;
             }
             let leader = peer_statuses.iter().flatten().find(|one| one.leading);
@@ -152,7 +147,7 @@ impl Core {
         if *instance.era.get_or_init(|| era) != era {
             return self.start_over(instance, LogFate::Kept).await;
         }
-        if ![ABANDONED, AHEAD].contains(&self.notes().waiting_for.as_str()) {
+        if self.notes().waiting_for != ABANDONED {
             self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
         }
         let cursor = self.machine.read().state.cursor();
@@ -162,8 +157,6 @@ impl Core {
         match self.ask(leader.id.slot(), Lane::Control, &request, time_limit).await {
             Ok(PeerReply::DropLog) => self.start_over(instance, LogFate::Dropped).await?,
             Ok(_) => {}
-            // A restore would have begun another era.
-            Err(DirectoryError::Rewound) if cursor.era == era => self.wait_for(AHEAD.to_owned()),
             Err(DirectoryError::Rewound) => self.wait_for(ABANDONED.to_owned()),
             Err(error) => tracing::info!(%error, "not admitted yet"),
         }

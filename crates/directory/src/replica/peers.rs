@@ -43,7 +43,6 @@ pub enum PeerRequest {
     /// To any replica.
     Volume(VolumeId),
     Whereabouts(Whereabouts),
-    /// Since version 16, as is the next.
     Farewell(Farewell),
     /// By slot.
     FarewellOf(usize),
@@ -120,7 +119,7 @@ pub struct PeerStatus {
     pub level: u16,
 }
 
-/// What a replica adds to its [`PeerStatus`]. One of 0.3.0 adds nothing.
+/// What a replica adds to its [`PeerStatus`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StateReport {
     pub checkpoints: Checkpoints,
@@ -169,7 +168,7 @@ pub struct LogEnd {
 pub type PeerResponse = Result<PeerReply, DirectoryError>;
 type PeerLink = Client<PeerRequest, PeerAnswer>;
 
-/// A response as it travels. A replica of 0.3.0 reads no further than the response, and sends no more.
+/// A response as it travels. Without a report, it has the bytes of the response alone.
 #[derive(Serialize, Deserialize)]
 pub struct PeerAnswer {
     pub response: PeerResponse,
@@ -289,11 +288,11 @@ impl Peers {
         self.exchange(slot, lane, request, time_limit).await?.response
     }
 
-    pub async fn report_of(&self, slot: usize) -> Option<(PeerStatus, Option<StateReport>)> {
+    pub async fn report_of(&self, slot: usize) -> Option<(PeerStatus, StateReport)> {
         let answer = self.exchange(slot, Lane::Control, &PeerRequest::PeerStatus, PEER_TIMEOUT);
         match answer.await.ok()? {
             PeerAnswer { response: Ok(PeerReply::PeerStatus(status)), report } => {
-                (status.id.slot() == slot).then_some((status, report))
+                (status.id.slot() == slot).then_some((status, report?))
             }
             _ => None,
         }
@@ -310,23 +309,5 @@ impl Peers {
         let answer = route.lanes[lane as usize].call(request, time_limit).await?;
         *route.last_answer() = Some(Instant::now());
         Ok(answer)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use postcard::{from_bytes, to_stdvec};
-
-    use super::*;
-
-    #[test]
-    fn replicas_of_0_3_0_and_later_ones_read_each_others_status() {
-        let response = || Ok(PeerReply::PeerStatus(PeerStatus::default()));
-        let encode = |report| to_stdvec(&PeerAnswer { response: response(), report }).unwrap();
-        let (old, new) = (to_stdvec(&response()).unwrap(), encode(Some(StateReport::default())));
-        assert_eq!(encode(None), old);
-        assert_eq!(to_stdvec(&from_bytes::<PeerResponse>(&new).unwrap()).unwrap(), old);
-        let report_in = |bytes: &[u8]| from_bytes::<PeerAnswer>(bytes).unwrap().report;
-        assert_eq!((report_in(&old), report_in(&new)), (None, Some(StateReport::default())));
     }
 }

@@ -15,8 +15,7 @@ use crate::state::{
 };
 use crate::{DepositPage, DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
-/// A second's worth on 1 Mbit/s. The lab's other calls wait behind a page, and a node of 0.3.0 gives
-/// one up after 2 s.
+/// A second's worth on 1 Mbit/s. The lab's other calls wait behind a page.
 const PAGE_BYTES: usize = 120 << 10;
 
 /// Unpublished records stay together, since others could take their numbers between two pages.

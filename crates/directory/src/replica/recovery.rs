@@ -121,12 +121,10 @@ impl Core {
         if is_forced || action != (Action::Recover { by: self.slot }) {
             return action;
         }
-        let is_asked =
-            |it: &&PeerStatus| it.id.slot() != self.slot && it.build.supports(net::Level::SECOND);
-        let slots = Vec::from_iter(all.iter().flatten().filter(is_asked).map(|it| it.id.slot()));
+        let slots = all.iter().flatten().map(|it| it.id.slot()).filter(|slot| *slot != self.slot);
         let request = PeerRequest::LastCutOff;
         let ask = |slot| self.ask(slot, Lane::Control, &request, super::peers::PEER_TIMEOUT);
-        let replies = futures::future::join_all(slots.into_iter().map(ask)).await;
+        let replies = futures::future::join_all(slots.map(ask)).await;
         let own = self.log.last_log_id();
         let had_more = replies
             .iter()
@@ -177,9 +175,9 @@ impl Core {
             own.map_or_else(|| Incarnation::fresh(slot), |one| one.id)
         };
         let voters = (0..peer_statuses.len()).map(seat).collect();
-        let founding = highest_log.is_none().then(|| self.founding_commands(peer_statuses));
+        let raising = self.raising_commands(peer_statuses, highest_log.is_none());
         // In this order, so that no log has the new members without their era.
-        let payloads = founding.into_iter().flatten().map(EntryPayload::Normal).chain([
+        let payloads = raising.into_iter().map(EntryPayload::Normal).chain([
             EntryPayload::Normal(Command::BeginEra(era)),
             EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
         ]);

@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use net::Level;
 use openraft::storage::RaftLogStorage;
 
 use super::peers::{Farewell, Lane, LogEnd, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
@@ -40,7 +39,6 @@ impl Core {
         let farewell = Farewell { id, era: *era.get()?, end: self.log_end()? };
         let witness = self.leader()?.slot();
         (witness != self.slot && self.is_admitted()).then_some(())?;
-        self.peers.report_of(witness).await.filter(|(it, _)| it.build.supports(Level::SECOND))?;
         // This waits for every earlier write too.
         self.log.clone().save_vote(&farewell.end.vote).await.ok()?;
         let request = PeerRequest::Farewell(farewell);
@@ -66,7 +64,7 @@ impl Core {
     ) -> Result<(), ReplicaError> {
         let may_resume = || self.instance().id == self.farewells.first && !self.is_admitted();
         let request = PeerRequest::FarewellOf(self.slot);
-        for peer in all.iter().flatten().filter(|it| it.build.supports(Level::SECOND)) {
+        for peer in all.iter().flatten() {
             if may_resume()
                 && let Ok(PeerReply::Farewell(Some(farewell))) =
                     self.ask(peer.id.slot(), Lane::Control, &request, PEER_TIMEOUT).await

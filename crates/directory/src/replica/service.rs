@@ -76,7 +76,7 @@ impl Core {
             }
             Request::NumbersInDoubt => {
                 let lab = lab_of(caller)?;
-                self.catch_up_on_doubts().await?;
+                self.catch_up().await?;
                 Ok(Reply::NumbersInDoubt(self.machine.read().state.numbers_in_doubt(lab)))
             }
             Request::EraEnds => {
@@ -142,9 +142,8 @@ impl Core {
                 tracing::info!(by = %caller.name, "done: retire {number} of {lab}");
                 Ok(Reply::Done)
             }
-            Request::ReportHistories(seen) => {
-                require_reader(caller)?;
-                self.compare_histories(&seen).await.map(|()| Reply::Done)
+            Request::ReportHistories(_) => {
+                Err(DirectoryError::Forbidden("report histories, as only release 0.3.0 did".into()))
             }
             Request::Roster => {
                 require_admin(caller, "list the members")?;

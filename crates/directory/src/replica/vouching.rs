@@ -20,20 +20,11 @@ impl Core {
         if caller.role != Role::Gateway && labs != Vec::from_iter(caller.lab_id()) {
             return Err(DirectoryError::Forbidden("vouch for those labs".into()));
         }
-        self.catch_up_on_doubts().await?;
+        self.catch_up().await?;
         labs.retain(|lab| self.machine.read().state.can_vouch(since, *lab));
         if !labs.is_empty() {
             self.write(Command::Vouch { since, era, labs }).await?;
         }
         Ok(())
-    }
-
-    /// The caller has heard of level 16, so a state that lacks it is about to be given it back.
-    pub async fn catch_up_on_doubts(self: &Arc<Core>) -> Result<(), DirectoryError> {
-        self.catch_up().await?;
-        match self.machine.read().state.keeps_doubts() {
-            true => Ok(()),
-            false => Err(DirectoryError::unavailable("it has yet to get its level back")),
-        }
     }
 }

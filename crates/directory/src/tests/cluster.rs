@@ -313,9 +313,13 @@ pub async fn settled<T, F: Future<Output = Result<T, DirectoryError>>>(
     }
 }
 
-/// The same node, in a release that supports levels up to `newest`.
+/// The same node, in a release that supports levels up to `newest`. The first level stands for 0.4.0,
+/// the last release that has it.
 pub fn with_newest(newest: u16, endpoint: &Endpoint) -> Endpoint {
-    let versions = net::WireVersions { newest, ..net::WireVersions::SPOKEN };
+    let versions = match newest {
+        net::Level::FIRST => net::WireVersions { oldest: newest, newest: net::Level::SECOND },
+        _ => net::WireVersions { newest, ..net::WireVersions::SPOKEN },
+    };
     Endpoint::speaking(versions, endpoint.config()).unwrap()
 }
 

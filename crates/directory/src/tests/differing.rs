@@ -1,8 +1,6 @@
 //! Replicas whose states differ, though their logs are the same.
 
-use std::time::Duration;
-
-use net::{Identity, Level, Role};
+use net::{Identity, Role};
 use spectra::LabId;
 
 use super::abandoned_disks::restart_all;
@@ -126,31 +124,4 @@ async fn a_leader_in_doubt_fills_no_empty_disk() {
     cluster.restart(&[(other, Some(&Disk::default()))]).await;
     assert_in_doubt(&cluster, one).await;
     assert_eq!(cluster.status(other).revision, 0);
-}
-
-#[tokio::test]
-async fn a_gateway_reads_all_again_once_the_last_replica_of_0_3_0_is_upgraded() {
-    let newest = vec![Level::FIRST, Level::SECOND, Level::SECOND];
-    let mut cluster = Cluster::of_levels(Level::FIRST, newest, 1000).await;
-    let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
-    let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity), &[]).unwrap();
-    let mut feed = ChangeFeed::new(cluster.client(&identity), held);
-    let mut labs_within = async |seconds| {
-        let next = async {
-            loop {
-                match feed.next_page().await {
-                    Ok(page) if !page.labs.is_empty() => return page.labs,
-                    _ => tokio::time::sleep(Duration::from_millis(50)).await,
-                }
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(seconds), next).await.ok()
-    };
-    record(&cluster.lab(0), 1).await;
-    let labs = labs_within(60).await.unwrap();
-    assert_eq!(labs_within(3).await, None);
-
-    cluster.newest[0] = Level::SECOND;
-    cluster.restart(&[(0, None)]).await;
-    assert_eq!(labs_within(60).await, Some(labs));
 }

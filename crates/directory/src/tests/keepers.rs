@@ -418,20 +418,6 @@ async fn half_of_the_keepers_confirm_nothing_though_the_others_are_revoked() {
 }
 
 #[tokio::test]
-async fn the_removal_of_an_old_command_fails_until_the_keepers_have_saved_it() {
-    let mut mesh = Mesh::start(2, Duration::ZERO).await;
-    let endpoint = mesh.cluster.endpoint(&Identity::node(Role::Admin, "old"));
-    let endpoint = with_newest(keepers::LEVEL - 1, &endpoint);
-    let old = DirectoryClient::new(endpoint, mesh.cluster.addresses.clone());
-    mesh.stop_keepers(1).await;
-    let refusal = settled(|| old.revoke_certificate(7)).await.unwrap_err();
-    assert!(refusal.to_string().contains("too few gateways and aggregators"), "{refusal}");
-    assert_eq!(persist(|| mesh.admin.roster()).await.revoked_certificates, [7]);
-    mesh.heal().await;
-    assert_eq!(settled(|| old.revoke_certificate(7)).await, Ok(()));
-}
-
-#[tokio::test]
 async fn a_notice_tells_a_keeper_the_name_of_a_researcher_and_no_lab() {
     let mesh = Mesh::start(1, Duration::ZERO).await;
     let lab = mesh.cluster.lab(0);

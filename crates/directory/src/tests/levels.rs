@@ -1,6 +1,7 @@
 //! Raising the level, among replicas and members of two releases.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use net::{Endpoint, Identity, Level, Role};
 use tempfile::TempDir;
@@ -8,7 +9,7 @@ use tempfile::TempDir;
 use super::cluster::*;
 use crate::*;
 
-const OLD: u16 = Level::FIRST;
+const OLD: u16 = Level::SECOND;
 const NEW: u16 = OLD + 1;
 
 async fn upgrade(cluster: &mut Cluster, slot: usize, newest: u16) {
@@ -28,7 +29,9 @@ fn keep_checking_in(cluster: &Cluster, node: &Endpoint) -> (TempDir, Arc<HeldRev
 
 #[tokio::test]
 async fn a_mesh_begins_at_the_newest_level_of_its_authority_and_its_replicas() {
-    for (authority, last, level) in [(NEW, NEW, NEW), (NEW, OLD, OLD), (OLD, NEW, OLD)] {
+    for (authority, last, level) in
+        [(NEW, NEW, NEW), (NEW, OLD, OLD), (OLD, NEW, OLD), (Level::FIRST, NEW, OLD)]
+    {
         let cluster = Cluster::of_levels(authority, vec![NEW, NEW, last], 1000).await;
         let admin = cluster.admin();
         assert_eq!(persist(|| admin.roster()).await.level, level);
@@ -98,16 +101,23 @@ async fn a_gateway_that_is_too_old_hears_so_and_reads_nothing() {
 }
 
 #[tokio::test]
-async fn a_backup_from_before_the_level_declines_no_bars_of_a_lab_that_knows_it() {
-    let mut cluster = Cluster::of_levels(OLD, vec![NEW], 1000).await;
-    let (admin, lab, backup) = (cluster.admin(), cluster.lab(0), cluster.copy_disk(0));
-    let (folder, node) = (tempfile::tempdir().unwrap(), cluster.endpoint(&lab_identity(0)));
-    let held = HeldRevocations::open(folder.path(), &node, &[]).unwrap();
-    assert!(!persist(|| lab.bar_at_known_level(&[[1; 32]], &held)).await);
-    persist(|| admin.raise_level(NEW)).await;
-    held.merge(&persist(|| admin.changes_since(Cursor::default())).await.revocations);
+async fn a_disk_of_the_first_level_is_raised_before_its_era_ends() {
+    let mut cluster = Cluster::of_levels(Level::FIRST, vec![Level::FIRST; 3], 1000).await;
+    let lab = cluster.lab(0);
+    cluster.newest = vec![NEW; 3];
+    cluster.restart(&[(0, None), (1, None), (2, None)]).await;
+    let admin = cluster.admin();
+    assert_eq!(persist(|| admin.roster()).await.level, OLD);
+    assert_eq!(persist(|| lab.numbers_in_doubt()).await, Some(1..1));
+}
 
-    cluster.restart(&[(0, Some(&backup))]).await;
-    assert!(persist(|| lab.bar_at_known_level(&[[1; 32]], &held)).await);
-    assert_eq!(persist(|| lab.bars()).await.1, [[1; 32]]);
+#[tokio::test]
+async fn members_find_that_a_mesh_serves_at_a_dropped_level() {
+    let cluster = Cluster::of_levels(Level::FIRST, vec![Level::FIRST], 1000).await;
+    let (admin, lab) = (cluster.admin(), cluster.endpoint(&lab_identity(0)));
+    let refusal = settled(|| admin.roster()).await.unwrap_err().to_string();
+    assert!(refusal.contains("admin raise-level"), "{refusal}");
+    let _kept = keep_checking_in(&cluster, &lab);
+    let found = tokio::time::timeout(Duration::from_secs(60), lab.level().found_dropped());
+    found.await.unwrap();
 }

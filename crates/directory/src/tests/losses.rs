@@ -67,13 +67,3 @@ fn an_acceptance_answers_only_earlier_sightings_and_outlasts_a_restart() {
         assert!(is_found([1, 2], known), "the same thing can be lost twice");
     }
 }
-
-/// That is all that a replica of release 0.3.0 offers.
-#[tokio::test]
-async fn an_administrator_finds_a_labs_losses_among_the_changes() {
-    let cluster = Cluster::start(1, 1000).await;
-    let (admin, era, what) = (cluster.admin(), Era::numbered(1), Sighting::Removal(2));
-    let all = [0, 1].map(|id| (Loss { lab: LabId(id), era, what }, LossMark::Accepted));
-    persist(|| admin.review_losses(&all)).await;
-    assert_eq!(admin.read_losses(&[Loss::enquiry(LabId(1))]).await.unwrap(), all[1..]);
-}

@@ -27,7 +27,9 @@ async fn only_a_history_that_the_records_do_not_begin_with_marks_the_lab() {
         let nothing = Restoration { first: count + 1, confirms: true, ..Restoration::default() };
         persist(|| own.restore(nothing.clone(), 0)).await;
         let is_marked_after = async |seen: Vec<(LabId, History)>| {
-            persist(|| gateway.report_histories(&seen)).await;
+            let suspected = |(lab, it)| Loss::suspected(lab, Sighting::Deposits(it));
+            let asked = Vec::from_iter(seen.into_iter().map(suspected));
+            persist(|| gateway.review_losses(&asked)).await;
             persist(|| lab.ledger(0)).await.is_renumbered
         };
         let earlier = (0..=count).map(|length| (LabId(0), history_of(1..=length)));

@@ -45,14 +45,7 @@ impl LossWatch {
 
     /// Returns what has been given up.
     pub async fn accept(&self) -> Result<Losses, DirectoryError> {
-        match self.directory.accept_losses(self.lab).await {
-            Err(error) if is_from_an_old_replica(&error) => Err(DirectoryError::Forbidden(
-                "accept a loss while the directory runs release 0.3.0; ask the administrator to run \
-                 `spectramesh admin accept-loss`"
-                    .into(),
-            )),
-            outcome => outcome.inspect(|_| self.has_news.notify_one()),
-        }
+        self.directory.accept_losses(self.lab).await.inspect(|_| self.has_news.notify_one())
     }
 
     async fn follow(self: Arc<Self>, driver: Arc<Driver>) {
@@ -67,9 +60,6 @@ impl LossWatch {
             }
             let losses = self.directory.losses_of(self.lab).await;
             is_sound = losses.as_ref().is_ok_and(|it| it.open().next().is_none());
-            // Such a replica would never say that the loss has ended.
-            let losses =
-                losses.or_else(|it| is_from_an_old_replica(&it).then(Losses::default).ok_or(it));
             let Ok(losses) = losses else { continue };
             let new = losses.complaint();
             driver.send(Event::Losses(losses));
@@ -79,9 +69,4 @@ impl LossWatch {
             }
         }
     }
-}
-
-/// Release 0.3.0 takes any question about losses for an administrator's command.
-fn is_from_an_old_replica(error: &DirectoryError) -> bool {
-    matches!(error, DirectoryError::Forbidden(what) if what == "administer the mesh")
 }

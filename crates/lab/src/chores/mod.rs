@@ -1,7 +1,6 @@
 //! Work that runs beside the machine, and tells it only what it has found.
 
 pub mod index;
-pub mod level;
 pub mod log_scrub;
 pub mod losses;
 pub mod lost_records;

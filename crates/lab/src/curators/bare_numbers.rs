@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use api::DepositList;
-use axum::http::{HeaderMap, header::USER_AGENT};
 use directory::{DirectoryClient, Era};
 use spectra::LabId;
 use tokio::time::sleep;
@@ -20,8 +18,6 @@ use crate::machine::{DepositName, Refusal, Request};
 /// For so long after this node's start, a request waits for the word of one that kept running.
 const PATIENCE: Duration = Duration::from_secs(4);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
-/// `withdraw N --yes` of 0.3.0 waits 5 s for the list. All its other uses wait 15 s.
-const OUTLASTS_AN_OLD_COMMAND: Duration = Duration::from_secs(7);
 
 pub struct BareNumbers {
     directory: DirectoryClient,
@@ -36,7 +32,7 @@ impl BareNumbers {
     }
 
     pub async fn in_doubt(&self) -> Result<Option<Range<u32>>, Refusal> {
-        while !self.are_all_sure.load(Relaxed) && self.directory.keeps_doubts() {
+        while !self.are_all_sure.load(Relaxed) {
             match self.directory.numbers_in_doubt().await.map_err(Refusal::NotRecorded)? {
                 None => self.are_all_sure.store(true, Relaxed),
                 Some(all) if all.is_empty() || self.started.elapsed() > PATIENCE => {
@@ -61,17 +57,6 @@ impl BareNumbers {
             _ => Ok(()),
         }
     }
-}
-
-/// For how long after the request this list must be held back.
-///
-/// `withdraw N --yes` of 0.3.0 knows of no doubt, and sends whichever digest the list has for N. Without
-/// a list it sends the bare number, which is [checked](BareNumbers::check).
-pub fn delay_of(list: &DepositList, headers: &HeaderMap) -> Duration {
-    let agent = headers.get(USER_AGENT).map(|it| it.as_bytes());
-    let is_old = agent.is_some_and(|it| it.starts_with(b"spectramesh/0.3."));
-    let has_doubt = list.first_in_doubt.is_some_and(|first| first as usize <= list.deposits.len());
-    if is_old && has_doubt && !list.renumbered { OUTLASTS_AN_OLD_COMMAND } else { Duration::ZERO }
 }
 
 /// A node that kept running has given the directory back whatever that had lost.

@@ -10,7 +10,6 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderMap, header};
 use directory::DirectoryClient;
 use library::Digest;
-use net::Level;
 use tokio::sync::{Semaphore, watch};
 
 use super::arrivals::Arrivals;
@@ -28,8 +27,6 @@ use crate::search_log::SearchLog;
 const MAX_PARSERS: usize = 2;
 /// For so long a request waits for a node that has just started to read its deposits' names.
 const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
-/// For so long an upload waits for the node to note a level that it has just heard of.
-const WAIT_FOR_LEVEL: Duration = Duration::from_secs(5);
 
 /// The hashes of the curators' tokens.
 pub struct Curators(Vec<blake3::Hash>);
@@ -92,19 +89,6 @@ impl CuratorApi {
     pub(super) async fn await_names(&self) -> Result<(), Refusal> {
         let named = tokio::time::timeout(WAIT_FOR_NAMES, self.driver.until(|it| it.has_names));
         named.await.map_err(|_| Refusal::Unnamed)
-    }
-
-    /// 0.3.0 would not know a conversion's bytes again by a record that has their origin. So no node
-    /// of the lab may run that release, and this one must be unable to go back to it.
-    pub(super) async fn may_record_origin(&self) -> bool {
-        let level = self.directory.endpoint().level();
-        let noting = async {
-            while level.in_force() < level.heard().min(Level::SECOND) {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        };
-        let _ = tokio::time::timeout(WAIT_FOR_LEVEL, noting).await;
-        level.in_force() >= Level::SECOND && !self.driver.query(|it| it.may_have_peer_of_030())
     }
 
     /// Names a curator by the hash of their token.

@@ -17,8 +17,8 @@ use directory::MAX_DEPOSIT_NAME;
 use serde::Deserialize;
 use spectra::Revision;
 
-use super::bare_numbers;
 use super::context::{CuratorApi, deposit_named, parameters};
+use super::dropped_commands;
 use super::given_context::GivenContext;
 use super::parse::{Conversion, DepositRequest};
 use super::saving::{now, save};
@@ -122,6 +122,7 @@ pub async fn deposit(
     }
     let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
     let is_by_command = header("user-agent").is_some_and(|it| it.starts_with("spectramesh/"));
+    let is_by_dropped_command = dropped_commands::has_sent(&headers);
     let seen = header(api::SEEN);
     let mut seen = seen.iter().flat_map(|it| it.splitn(3, '/'));
     let tag = seen.next().map(String::from);
@@ -162,10 +163,10 @@ pub async fn deposit(
             upload,
             conversion,
             converted_from: converted_from.map(Into::into),
-            may_record_origin: converted_from.is_some() && api.may_record_origin().await,
             marks,
             only_new,
             is_by_command,
+            is_by_dropped_command,
             seen,
             seen_deposits,
             seen_kept,
@@ -266,7 +267,6 @@ pub async fn list(
     headers: HeaderMap,
 ) -> Result<axum::response::Response, Problem> {
     api.authorize(&headers)?;
-    let arrived = tokio::time::Instant::now();
     let (unsettled, first_in_doubt) = if parameters(query)?.confirmed {
         let caught_up = api.driver.request(Request::CatchUp).await?;
         let first_in_doubt = api.bare_numbers.in_doubt().await?.map(|all| all.start);
@@ -283,11 +283,9 @@ pub async fn list(
     let own = api.clone();
     let writing = move |_: &_| {
         let list = DepositList { unsettled, first_in_doubt, ..whole_list(&own)? };
-        Ok::<_, Refusal>((bare_numbers::delay_of(&list, &headers), Json(list).into_response()))
+        Ok::<_, Refusal>(Json(list).into_response())
     };
-    let (delay, response) = api.driver.storage().blocking(writing).await?;
-    tokio::time::sleep_until(arrived + delay).await;
-    Ok(response)
+    Ok(api.driver.storage().blocking(writing).await?)
 }
 
 fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {

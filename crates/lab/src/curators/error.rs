@@ -76,6 +76,11 @@ pub enum DepositError {
          nothing was deposited. To replace that one, add --replace={0} (replace={0})"
     )]
     Outrun(u32),
+    #[error(
+        "this command is of release 0.3.0 or earlier, and may only restore a lost deposit. Nothing \
+         was changed: install the newest `spectramesh`, and repeat it"
+    )]
+    DroppedCommand,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -109,6 +114,7 @@ impl From<DepositError> for Problem {
                 let question = Some(Box::new(question));
                 return Problem { question, ..Problem::new(StatusCode::CONFLICT, words) };
             }
+            DepositError::DroppedCommand => StatusCode::FORBIDDEN,
             DepositError::Outdated => StatusCode::PRECONDITION_FAILED,
             DepositError::Removed(_)
             | DepositError::MayBeWithdrawn

@@ -7,6 +7,7 @@ pub mod context;
 mod corrections;
 mod deposits;
 mod doubts;
+mod dropped_commands;
 mod error;
 mod given_context;
 mod known_files;
@@ -60,6 +61,7 @@ pub fn router(
         .route("/v1/policy/version", get(policy::version))
         .route("/v1/policy/losses", delete(policy::accept_loss))
         .route("/v1/policy/spread", get(policy::spread))
+        .layer(axum::middleware::from_fn(dropped_commands::refuse_changes))
         .with_state(api)
         .merge(status)
         .method_not_allowed_fallback(async || {

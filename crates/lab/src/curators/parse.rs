@@ -28,8 +28,6 @@ pub struct DepositRequest {
     pub conversion: Option<Conversion>,
     /// See [`api::CONVERTED_FROM`].
     pub converted_from: Option<Digest>,
-    /// Whether the record may have that.
-    pub may_record_origin: bool,
     /// Of all the spectra in those files, or in one run of a merged file:
     /// [`formats::marks`], as little-endian numbers.
     pub marks: Option<TempFile>,
@@ -37,6 +35,8 @@ pub struct DepositRequest {
     pub only_new: bool,
     /// The `deposit` command of some release has sent it, so a whole copy of a deposit gets a question.
     pub is_by_command: bool,
+    /// See [`dropped_commands`](super::dropped_commands).
+    pub is_by_dropped_command: bool,
     /// See [`api::SEEN`].
     pub seen: Option<String>,
     pub seen_deposits: Option<u32>,
@@ -68,7 +68,7 @@ impl DepositRequest {
     pub fn provenance(&self, replaces: Option<&Digest>) -> Provenance {
         let revision = self.conversion.map_or(Revision::CURRENT, |it| it.revision);
         let revival = self.revival.filter(|(withdrawn, _)| Some(withdrawn) == replaces);
-        let origin = self.converted_from.as_ref().filter(|_| self.may_record_origin);
+        let origin = self.converted_from.as_ref();
         Provenance {
             converted: self
                 .conversion

@@ -26,6 +26,15 @@ pub fn stage(
     let known = is_live.then(|| KnownFiles::read(disk, request, found)).transpose()?;
     let evidence = known.as_ref().map_or(Evidence::Unknown(comparison), KnownFiles::evidence);
     let verdict = judge_upload(&request.answer, request.provenance(None), found, evidence);
+    // A repeat of a restoration finds the deposit there.
+    let is_about_a_loss = matches!(
+        verdict,
+        Verdict::Restores | Verdict::Same | Verdict::Ask(Doubt::LostAndReadOtherwise)
+    );
+    let may_restore = is_about_a_loss && found.record.is_some() && request.answer.replace.is_none();
+    if request.is_by_dropped_command && !may_restore {
+        return Err(DepositError::DroppedCommand);
+    }
     let known = || known.expect("only known files get this verdict");
     let record = || found.record.as_ref().expect("only a recorded deposit gets this verdict");
     let mut staged = match verdict {

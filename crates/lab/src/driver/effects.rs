@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use directory::{DirectoryClient, DirectoryError, HeldRevocations, Losses, Reading};
+use directory::{DirectoryClient, DirectoryError, Losses, Reading};
 use library::{Digest, Error, Library};
 use spectra::LabId;
 
@@ -33,14 +33,13 @@ pub struct Effects {
     pub lab: LabId,
     pub storage: Arc<Storage>,
     pub directory: DirectoryClient,
-    pub revocations: Arc<HeldRevocations>,
     pub peers: Vec<Arc<Peer>>,
 }
 
 impl Effects {
     /// Returns the event in which the action ends, if it has one.
     pub async fn perform(&self, action: Action, progress: &impl ProgressSink) -> Option<Event> {
-        let Effects { lab, storage, directory, revocations, peers } = self;
+        let Effects { lab, storage, directory, peers } = self;
         let compare =
             |peer: PeerId, own| peers[peer].compare(own, move |it| progress.link_version(peer, it));
         Some(match action {
@@ -105,9 +104,7 @@ impl Effects {
                     number: directory.in_era(era).record_deposit_since(basis, deposit).await,
                 }
             }
-            Action::Bar(era, digests) => {
-                Event::Barred(directory.in_era(era).bar_at_known_level(&digests, revocations).await)
-            }
+            Action::Bar(era, digests) => Event::Barred(directory.in_era(era).bar(&digests).await),
             Action::Publish(era, count) => {
                 Event::Published(directory.in_era(era).publish(count).await)
             }

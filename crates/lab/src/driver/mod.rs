@@ -112,7 +112,6 @@ impl Driver {
         boot: Boot,
         storage: Arc<Storage>,
         directory: DirectoryClient,
-        revocations: Arc<directory::HeldRevocations>,
         peers: Vec<Arc<Peer>>,
         access: Arc<AccessStore>,
     ) -> Arc<Driver> {
@@ -129,7 +128,7 @@ impl Driver {
             )),
             lease: watch::Sender::new(machine.lease()),
             locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
-            effects: Effects { lab, storage, directory, revocations, peers },
+            effects: Effects { lab, storage, directory, peers },
             access,
             refreshing: tokio::sync::Mutex::default(),
         });

@@ -135,11 +135,6 @@ impl LabMachine {
         Ok(found)
     }
 
-    /// A peer that has not been heard since this node started may run any release.
-    pub fn may_have_peer_of_030(&self) -> bool {
-        self.services.peers.may_have_one_of_030()
-    }
-
     fn knows(&self, digest: &Digest) -> bool {
         let (inventory, ledger) = (&self.services.inventory, self.services.inventory.ledger());
         ledger.number_of(digest).is_some() || ledger.is_withdrawn(digest) || inventory.holds(digest)

@@ -26,7 +26,7 @@ const DELAY_PER_LAG: f64 = 30.0;
 pub struct Backlog {
     /// In thousandths.
     delay: u16,
-    /// In thousandths too.
+    /// Unused, but part of wire version 16.
     busy: u16,
     /// How many labs it speaks for: those that have been asked lately.
     labs: u16,
@@ -42,15 +42,6 @@ impl Backlog {
 
     fn with_delay(self, delay: f64) -> Backlog {
         Backlog { delay: (delay * 1000.0) as u16, ..self }
-    }
-
-    pub(super) fn with_busy(self, share: f64) -> Backlog {
-        Backlog { busy: (share * 1000.0) as u16, ..self }
-    }
-
-    /// The [share of the time](super::busy) for which its mean lab owes a reply.
-    pub(super) fn busy(self) -> f64 {
-        f64::from(self.busy) / 1000.0
     }
 
     /// The delay that its labs share.
@@ -91,6 +82,5 @@ impl Backlog {
             parts.iter().map(|&part| of(part) * f64::from(part.labs)).sum::<f64>() / labs as f64
         };
         Backlog::new(deciding.delay(), labs, Priority::of_rank(mean(|it| it.lowest.rank())))
-            .with_busy(mean(Backlog::busy))
     }
 }

@@ -11,12 +11,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, USUAL_BUDGET};
-use super::busy::{BusyShare, BusyTime};
 use super::company::LONG_BUDGET;
 use super::controller::{Controller, Gains};
 use super::latest_delay::LatestDelay;
 use super::priority::{Priority, RecentPriorities};
-use crate::tuning::{earlier, ms};
+use crate::tuning::ms;
 
 /// A leaf aims higher than gateways do, so it stops shedding once they refuse enough.
 const LEAF_AIM: f64 = 0.25;
@@ -103,7 +102,6 @@ pub(crate) struct LeafShedder {
     usual_wait: Duration,
     /// That of the latest request, if it was long. Delays are then shares of it.
     long_budget: Option<Duration>,
-    busy: BusyShare,
     controller: Controller,
 }
 
@@ -114,7 +112,6 @@ pub(crate) struct LabShedder {
     /// The delay of the requests that the leaf holds back from it.
     pub held_delay: f64,
     replies: LatestDelay,
-    busy: BusyTime,
     /// The latest request that has given way and has no reply yet, and when that was due.
     giving_way: Option<(u64, Instant)>,
     wanted: Option<Instant>,
@@ -132,7 +129,6 @@ impl Default for LeafShedder {
             labs_behind_cut: 0,
             usual_wait: Duration::ZERO,
             long_budget: None,
-            busy: BusyShare::default(),
             controller: Controller::new(LEAF_GAINS),
         }
     }
@@ -209,18 +205,14 @@ impl LeafShedder {
 
         let lowest = self.recent.lowest();
         self.controller.steer(shared, LEAF_AIM, lowest, now);
-        let mut busy = Duration::ZERO;
         for lab in labs {
-            lab.count_busy_time(now);
-            busy += lab.busy.take();
             let is_far_behind = lab.whole_delay(now) > Some(SPREAD * whole_median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             let own = (lab.delay(now) - not_its_own).max(0.0);
             lab.controller.steer_strictly(own, own.min(shared - not_its_own), LAB_AIM, lowest, now);
         }
-        let busy = self.busy.update(busy / count.max(1) as u32, now);
-        Backlog::new(reported, count, lowest).with_busy(busy)
+        Backlog::new(reported, count, lowest)
     }
 }
 
@@ -245,7 +237,6 @@ impl Default for LabShedder {
             pending: VecDeque::new(),
             held_delay: 0.0,
             replies: LatestDelay::default(),
-            busy: BusyTime::default(),
             giving_way: None,
             wanted: None,
             waking_until: None,
@@ -321,7 +312,6 @@ impl LabShedder {
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
-        self.count_busy_time(now);
         self.giving_way.take_if(|(latest, _)| *latest == id);
         if let Some(sent) = take(&mut self.pending, id) {
             self.replies.note(sent.delay(now), now);
@@ -334,7 +324,6 @@ impl LabShedder {
         if let Some(Sent { offer, due, .. }) = take(&mut self.pending, id) {
             let since = now.checked_sub(queue).map_or(due, |began| began.min(due));
             self.replies.note(offer.delay(since, now), now);
-            self.busy.count(due, now);
             self.giving_way = Some((id, due));
         }
     }
@@ -343,13 +332,6 @@ impl LabShedder {
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
         while self.pending.pop_front_if(|it| it.due + LOST_AFTER + lag < now).is_some() {}
         self.giving_way.take_if(|(_, due)| *due + LOST_AFTER + lag < now);
-    }
-
-    fn count_busy_time(&mut self, now: Instant) {
-        let oldest = self.pending.front().map(|sent| sent.due);
-        if let Some(due) = earlier(oldest, self.giving_way.map(|(_, due)| due)) {
-            self.busy.count(due, now);
-        }
     }
 
     fn delay(&self, now: Instant) -> f64 {

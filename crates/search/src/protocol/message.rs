@@ -217,7 +217,7 @@ pub enum Work {
     /// of the budget. The batch carries one query entry, as for one peptide.
     Sequences(Arc<[SequenceKey]>),
     /// Which deposits the batch's filter keeps. It travels as a look-up of one peptide does, and a lab
-    /// gives a hash of their numbers in place of its count of spectra. Since level 16.
+    /// gives a hash of their numbers in place of its count of spectra.
     FilterMarks,
 }
 

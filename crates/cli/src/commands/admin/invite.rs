@@ -94,11 +94,11 @@ fn say_what_it_changes(invited: &Invited, node: &str) {
         ),
         Purpose::NewKey if invited.invitation.needs_old_folder => eprintln!(
             "{lab} is already a member. This gives its node {node} a new key, and works only on that \
-             node's own --dir. For a new machine, or a lab that runs 0.3.0, pass --replace."
+             node's own --dir. For a new machine, pass --replace."
         ),
         Purpose::NewKey => eprintln!(
             "{lab} is already a member. This gives its node {node} a new key. The present one is \
-             revoked when the invitation is used. A registrar that still runs 0.3.0 refuses it."
+             revoked when the invitation is used."
         ),
     }
     if invited.purpose == Purpose::NewKey
