@@ -58,6 +58,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [contexts.md](contexts.md) | Where a deposit's context lives, and why a filter stays exact while a correction spreads |
 | [context-versions.md](context-versions.md) | Why no earlier or failed write undoes a correction, and how a context follows a replacement |
 | [watcher-asks.md](watcher-asks.md) | One rule for `lab watch`, and what a lab can prove to be new. It replaces the fixes on the watcher's older bug pages |
+| [only-a-request-numbers.md](only-a-request-numbers.md) | What becomes of a file that has no number |
 | [digests-for-removals.md](digests-for-removals.md) | How a mesh knows that a number was given anew |
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |

@@ -29,10 +29,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| P58 | [A restored `log/` gives its files other deposits' numbers](P58-restored-log-takes-lost-numbers.md) |
 | G24 | [A node that was taken out of `peers`, and reaches no directory, answers with an old context](G24-cut-off-node-vouches-for-an-old-context.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
-| P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | P70 | [A lab that moved during a cut is still covered through its old machine](P70-replaced-machine-is-covered-across-a-cut.md) |
 | P80 | [A repeated `join` exits with 0 although the old key's revocation is not confirmed](P80-repeated-join-forgets-its-warning.md) |
 | X47 | [A replacement stays synthetic although its SDRF file says `not synthetic`](X47-replacement-stays-synthetic-against-its-sheet.md) |
@@ -107,6 +105,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U92 | [After a restore, `withdraw DIGEST N --yes` of 0.3.0 still erases another deposit](U92-old-withdraw-of-mixed-names-erases-another-deposit.md) |
 | U93 | [A second restart, before level 16 is given back, leaves numbers unguarded](U93-second-restart-leaves-numbers-unguarded.md) |
 | U94 | [The command of 0.3.0 revives a run that was recorded with its origin](U94-old-command-revives-a-run-with-an-origin.md) |
+| P58 | [A restored `log/` gives its files other deposits' numbers](P58-restored-log-takes-lost-numbers.md) |
+| P13 | [Another lab's `log/` from 0.3.0 is published as the lab's own](P13-unmarked-log-is-published.md) |
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |

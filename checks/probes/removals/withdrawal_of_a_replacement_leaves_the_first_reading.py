@@ -1,7 +1,7 @@
-"""REMOVE-1: after a confirmed withdrawal, hits stop within 10 s. deposits.md: the lab finishes an interrupted `--replace` by itself.
+"""REMOVE-1: after a confirmed withdrawal, hits stop within 10 s.
 
-In a lab of three, a node dies during `--replace` with a corrected table, when its peers have the file. They save it as deposit 2, and the curator withdraws
-that. The node then returns with its disk. The run must give no hit. With `control` the node does not die."""
+In a lab of three, a node dies during `--replace` with a corrected table, when its peers have the file. The curator repeats it at one of them, and withdraws
+deposit 2. The node then returns with its disk. The run must give no hit. With `control` the node does not die."""
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,7 +24,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh, ThreadPoolExecutor() as p
         need("a peer has the file", within(10, lambda: len(list(Path(second["data_dir"], "log").glob("*.deposit"))) == 2, pause=0.0002))
         if not CONTROL:
             stop(mesh, first)
-    replacing.result()
+    need("the replacement", replacing.result() or deposit(mesh, 30, "--replace=1", "--url", second["status_url"]))
     need("the replacement is searched", within(40, lambda: searched(mesh, 30) == [2]))
     time.sleep(11)
     print("the run is searched in", searched(mesh))

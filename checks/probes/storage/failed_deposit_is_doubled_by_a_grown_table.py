@@ -13,6 +13,7 @@ with staged("--labs", 1) as mesh:
     def start_directory():
         for node in mesh.nodes("directory"):
             start(mesh, node)
+        until("the first command succeeds when it is repeated", lambda: deposit(mesh, 30))
         until("the run has a number", lambda: len(listed(mesh)) > 1)
 
     until("the lab takes deposits", lambda: mesh.deposit(0, library([900]).encode()) == 201)

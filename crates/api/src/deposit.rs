@@ -115,6 +115,24 @@ pub struct SettledDeposit {
     pub digest: String,
 }
 
+/// The files that were set aside at a node have got numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AdoptedFiles {
+    pub lab: String,
+    /// Their numbers.
+    pub deposits: Vec<u32>,
+    /// How many files are still set aside, because they may no longer replace their deposits.
+    pub left: u32,
+}
+
+/// A file in a node's log that has no number, and is not searched.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SetAsideFile {
+    /// Empty until the node has read the file.
+    pub name: String,
+    pub digest: String,
+}
+
 /// The lab goes on without what it has lost in a restore.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AcceptedLoss {
@@ -139,9 +157,12 @@ pub struct DepositList {
     #[serde(default)]
     pub unchecked: u32,
     /// Only in a confirmed list: a deposit that got no receipt may still be added, because a node of
-    /// the lab holds one, is receiving one, or did not answer.
+    /// the lab is receiving or saving one, or did not answer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
+    /// This node's files that get a number only if they are sent again or adopted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub set_aside: Vec<SetAsideFile>,
     /// The digests of withdrawn files that are not among the deposits, as after a restore.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn_files: Vec<String>,

@@ -29,9 +29,9 @@ pub use answer::{
 pub use body::{check_texts, parse_search};
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
-    AcceptedLoss, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure, DepositList,
-    DepositReceipt, DepositRecord, FileWithdrawal, MEASURED_AT, PresentContext, Removals, SEEN,
-    SettledDeposit, UPLOAD, Withdrawal,
+    AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
+    DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MEASURED_AT, PresentContext,
+    Removals, SEEN, SetAsideFile, SettledDeposit, UPLOAD, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use filter_marks::{FilterMark, FilterMarks};

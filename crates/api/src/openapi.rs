@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, accept_loss, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -265,6 +265,17 @@ fn withdraw_file() {}
     )
 )]
 fn settle() {}
+
+/// Give numbers to the files that are set aside at this node.
+///
+/// The list of deposits names them under `set_aside`. It is safe to retry.
+#[utoipa::path(post, path = "/v1/adoptions", tag = "lab", responses(
+    (status = 200, description = "The files have numbers, and are searched within seconds.", body = crate::AdoptedFiles),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 409, description = "The next numbers are kept for lost deposits. The files are numbered once that loss is accepted.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not finished; send it again.", body = Problem, content_type = "application/problem+json"),
+))]
+fn adopt() {}
 
 /// Go on without what the lab has lost in a restore.
 ///

@@ -219,6 +219,11 @@ impl Lab {
         self.ask(&Method::DELETE, "/v1/losses").await
     }
 
+    /// Has the files numbered that are set aside at the node.
+    pub async fn adopt(&self) -> Result<api::AdoptedFiles, Error> {
+        self.ask(&Method::POST, "/v1/adoptions").await
+    }
+
     /// Lets the lab answer again, without the changes of policy that it has lost.
     pub async fn accept_lost_policy(&self) -> Result<LabPolicy, Error> {
         self.ask(&Method::DELETE, "/v1/policy/losses").await

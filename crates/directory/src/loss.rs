@@ -1,4 +1,5 @@
-//! What a lab has lost by going back together with the directory, as only a gateway can tell.
+//! What a lab has lost by going back together with the directory, as a gateway or one of its
+//! own nodes can tell.
 //!
 //! The directory keeps each loss among its sealed records, so that it outlasts further restores.
 //! Level 15 has no kind of record for that. So it is written as a [taken name](Revocation::TakenName)
@@ -18,13 +19,20 @@ const NO_NEW_NUMBER: &str = "it gives no new number";
 /// How many removals a message names.
 const MAX_NAMED: usize = 5;
 
-/// Something that a gateway has seen at a lab.
+/// Something that a gateway or the lab's own node has seen at a lab.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sighting {
     /// The lab's published deposits began with these.
     Deposits(History),
     /// The deposit of this number was withdrawn or retired.
     Removal(u32),
+}
+
+impl Sighting {
+    /// So many deposits, of which no hash is known.
+    pub fn of_count(deposits: u32) -> Sighting {
+        Sighting::Deposits(History { deposits, ..History::default() })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -211,7 +219,8 @@ impl Losses {
         self.describe().map(|lost| {
             format!(
                 "the lab is damaged: in a restore it has lost {lost}. Start it on a later copy of its \
-                 `data_dir`, or run `spectramesh lab settle --accept-loss` and repeat what was lost"
+                 `data_dir`, or run `spectramesh lab settle --accept-loss` and repeat what was lost. Add \
+                 `--adopt` if `spectramesh lab deposits` lists the lost files as set aside"
             )
         })
     }

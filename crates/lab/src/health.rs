@@ -18,14 +18,11 @@ pub fn half_replaced(report: &OperatorReport) -> Option<String> {
     let live = report.half_replaced.iter().map(|(old, new)| {
         format!("deposit {old} is still searched, although deposit {new} was to replace it")
     });
-    let withheld = report.withheld.iter().map(|old| {
-        format!("it holds an unfinished replacement of deposit {old}, which is withdrawn")
-    });
     let rivals = report.rivals.iter().map(|(one, other)| {
         format!("deposits {one} and {other} have replaced the same deposit, and both are searched until one is withdrawn")
     });
-    let first = live.chain(rivals).chain(withheld).next()?;
-    Some(match report.half_replaced.len() + report.rivals.len() + report.withheld.len() {
+    let first = live.chain(rivals).next()?;
+    Some(match report.half_replaced.len() + report.rivals.len() {
         1 => first,
         all => format!("{first}; there are {all} such cases"),
     })
@@ -54,14 +51,21 @@ impl Monitored for LabMonitor {
 
     fn measure(&self, metrics: &mut Metrics) {
         let OperatorReport {
-            recorded, searchable_through, uncommitted, lost, cannot_catch_up, ..
+            recorded,
+            searchable_through,
+            unsettled,
+            set_aside,
+            lost,
+            cannot_catch_up,
+            ..
         } = self.lab.driver.query(LabMachine::report);
         metrics.gauge("deposits_recorded", "The highest deposit known.", recorded);
         metrics.gauge("deposits_searchable_through", "Deposits before a gap.", searchable_through);
         metrics.gauge("deposits_to_restore", "Deposits that are lost.", lost.len());
         let is_stuck = u32::from(cannot_catch_up.is_some());
         metrics.gauge("catching_up_stuck", "1 while a peer or the disk prevents it.", is_stuck);
-        metrics.gauge("deposits_unsettled", "Deposits without a number.", uncommitted);
+        metrics.gauge("deposits_unsettled", "Deposits that await a number.", unsettled);
+        metrics.gauge("files_set_aside", "Files that get no number unasked.", set_aside);
         let snapshot = self.lab.driver.searchable().borrow().snapshot.clone();
         metrics.gauge("spectra_indexed", "Spectra in the index.", snapshot.spectra());
         metrics.gauge("index_bytes", "The memory that the index takes.", snapshot.bytes());

@@ -50,6 +50,7 @@ use crate::search_log::SearchLog;
 use crate::serving::lab::Lab;
 use crate::serving::leaves;
 use crate::storage::Storage;
+pub use crate::storage::adoption_order::order_adoption;
 pub use crate::storage::disk_space::FreeSpace;
 pub use crate::storage::owner::check_folder;
 
@@ -211,6 +212,8 @@ async fn open_disk(
             facts,
             is_ledger_whole,
             files: storage.library.digests(),
+            to_adopt: storage::adoption_order::read(&data_dir)
+                .context("cannot read the list of generated deposits")?,
             ..Boot::default()
         };
         Ok((Arc::new(storage), boot))

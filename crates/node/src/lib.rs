@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use lab::order_adoption;
+
 use crate::config::{NodeConfig, RoleConfig};
 pub use crate::data_dir::{is_in_use, lock_data_dir};
 pub use crate::level::resume as resume_level;

@@ -68,6 +68,11 @@ impl Provenance {
     pub fn was_converted_from(&self, origin: &[u8; 32]) -> bool {
         self.converted.is_some_and(|own| own[HALF..] == origin[..HALF])
     }
+
+    /// Whether both were converted from one file.
+    pub fn has_origin_of(&self, other: &Provenance) -> bool {
+        self.converted.zip(other.converted).is_some_and(|(own, its)| own[HALF..] == its[HALF..])
+    }
 }
 
 impl Default for Provenance {

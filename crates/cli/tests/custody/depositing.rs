@@ -32,15 +32,38 @@ async fn a_deposit_is_all_or_nothing_and_the_same_bytes_keep_their_number() {
 }
 
 #[tokio::test]
-async fn a_deposit_whose_record_timed_out_is_settled_without_the_client() {
+async fn a_deposit_whose_record_timed_out_gets_one_number_when_it_is_sent_again() {
     let lab = Lab::of_nodes(1).await;
     let curator = lab.curator(LAB);
     curator.deposit(1).await;
     DIRECTORY[..2].iter().for_each(|replica| lab.mesh.pause(replica));
     assert!(curator.is_refused(2).await.contains("may still appear"));
     DIRECTORY[..2].iter().for_each(|replica| lab.mesh.resume(replica));
-    lab.await_covered(&[1, 2]).await;
     assert_eq!(curator.deposit(2).await, 2);
+    lab.await_covered(&[1, 2]).await;
+    assert_eq!(curator.list().await.deposits.len(), 2);
+}
+
+#[tokio::test]
+async fn a_log_that_is_restored_beside_the_directory_waits_for_its_curator() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, empty_directory) = (lab.curator(LAB), lab.back_up_directory());
+    for seed in 1..=3 {
+        curator.deposit(seed).await;
+    }
+    lab.mesh.kill(LAB);
+    std::fs::remove_file(log_file(&lab.data(LAB), &file(1))).unwrap();
+    std::fs::remove_file(lab.data(LAB).join("ledger")).unwrap();
+    lab.restore_directory(empty_directory);
+    lab.mesh.restart(LAB).unwrap();
+    let list = curator.list().await;
+    assert_eq!((list.deposits.len(), list.set_aside.len()), (0, 2));
+    let succeeds = async |line| curator.command(line).output().await.unwrap().status.success();
+    assert!(!succeeds("lab settle --adopt").await);
+    assert!(curator.list().await.deposits.is_empty());
+    assert!(succeeds("lab settle --adopt --accept-loss").await);
+    lab.await_covered(&[2, 3]).await;
+    assert!(curator.list().await.set_aside.is_empty());
 }
 
 #[tokio::test]

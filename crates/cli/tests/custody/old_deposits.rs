@@ -7,7 +7,7 @@ use spectra::{Entry, Provenance, Revision, Spectrum};
 
 use crate::lab::*;
 
-/// Leaves the log as a release did that had read `entries` in `bytes`.
+/// Leaves the log as a release did that had read `entries` in `bytes`, with an order to number it.
 pub fn save_as_read_by(revision: Revision, data: &Path, bytes: &[u8], entries: Vec<Entry>) {
     save_named("old", revision, data, bytes, entries);
 }
@@ -16,6 +16,7 @@ pub fn save_named(name: &str, revision: Revision, data: &Path, bytes: &[u8], ent
     let (library, digest) = (Library::open(data).unwrap(), blake3::hash(bytes).into());
     let entries = entries.into_iter().map(Ok::<_, ()>);
     library.stage_as(Provenance::of(revision), name, digest, entries).unwrap().unwrap();
+    node::order_adoption(data, library.digests().into_iter()).unwrap();
 }
 
 fn save_as_of_old(data: &Path, bytes: &[u8], entries: Vec<Entry>) {

@@ -70,6 +70,7 @@ async fn a_copy_is_compared_with_a_file_that_has_no_number_yet() {
     assert_eq!(curator.post(WATCHED, copy_of(2)).await.unwrap().status, 503);
 
     lab.mesh.restart(NODES[1]).unwrap();
+    assert_eq!(curator.deposit(2).await, 2);
     assert_asks_about(&curator, 2, 2).await;
     lab.await_covered(&[1, 2]).await;
 }

@@ -5,7 +5,7 @@ use spectra::LabId;
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::MAX_MEMBERS_AT_ONCE;
-use crate::{Command, DirectoryError, Loss, LossMark, Losses};
+use crate::{Command, DirectoryError, Era, Loss, LossMark, Losses, Sighting};
 
 impl DirectoryClient {
     /// Has these judged. Returns every record of their labs, and the suspicions that got no verdict.
@@ -22,6 +22,29 @@ impl DirectoryClient {
             }
         }
         Ok(all)
+    }
+
+    /// For a lab's node that has `seen` these, and finds that the lab lacks them. Its word counts while
+    /// the lab is `unconfirmed_in` that era. Returns all the lab's losses.
+    pub async fn report_own_losses(
+        &self,
+        lab: LabId,
+        unconfirmed_in: Option<Era>,
+        seen: &[Sighting],
+    ) -> Result<Losses, DirectoryError> {
+        let era = unconfirmed_in.unwrap_or_default();
+        let asked = seen.iter().map(|&what| (Loss { lab, era, what }, LossMark::Suspected));
+        match self.review_losses(&Vec::from_iter(asked)).await {
+            Ok(all) if all.iter().any(|(_, mark)| *mark == LossMark::Suspected) => {
+                Err(DirectoryError::unavailable("the lab's records cannot be compared yet"))
+            }
+            // The lab has too many on record, or the replica runs 0.4.0.
+            Err(DirectoryError::Forbidden(_)) => {
+                tracing::error!(?seen, "the directory does not record what the lab has lost");
+                self.recorded_losses(lab).await
+            }
+            all => all.map(Losses::from_iter),
+        }
     }
 
     /// A lab's losses, once those that it has made good are closed. For that lab and administrators.

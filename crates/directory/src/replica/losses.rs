@@ -23,21 +23,21 @@ impl Core {
         caller: &Identity,
         asked: &[Revocation],
     ) -> Result<Delta, DirectoryError> {
+        let has_room =
+            caller.lab_id().is_some_and(|lab| self.machine.read().state.takes_own_losses_of(lab));
         let may_ask = |(loss, mark): &(Loss, LossMark)| match (caller.role, mark) {
             (Role::Admin, _) | (Role::Gateway, LossMark::Suspected | LossMark::Found) => true,
-            // A lab adds no loss, so it cannot fill the state with them.
-            (Role::Lab, _) => {
-                let is_known = || self.machine.read().state.has_found(*loss);
-                caller.lab_id() == Some(loss.lab)
-                    && ((*loss, *mark) == Loss::enquiry(loss.lab)
-                        || is_known() && *mark != LossMark::Suspected)
+            (Role::Lab, _) if caller.lab_id() != Some(loss.lab) => false,
+            (Role::Lab, LossMark::Suspected) => {
+                (*loss, *mark) == Loss::enquiry(loss.lab) || has_room
             }
+            (Role::Lab, _) => self.machine.read().state.has_found(*loss),
             _ => false,
         };
         let asked = asked.iter().map(|record| Loss::read(record).filter(may_ask));
         let forbidden = || DirectoryError::Forbidden("report or accept that loss".into());
         let asked = asked.collect::<Option<Vec<_>>>().ok_or_else(forbidden)?;
-        let unjudged = self.judge(&asked).await?;
+        let unjudged = self.judge(&asked, caller.role == Role::Lab).await?;
         let (labs, state) =
             (BTreeSet::from_iter(asked.iter().map(|it| it.0.lab)), &self.machine.read().state);
         let all = labs.into_iter().flat_map(|lab| state.losses_of(lab)).chain(unjudged);
@@ -49,6 +49,7 @@ impl Core {
     async fn judge(
         self: &Arc<Core>,
         asked: &[(Loss, LossMark)],
+        are_own: bool,
     ) -> Result<Vec<(Loss, LossMark)>, DirectoryError> {
         self.ensure_seal_key().await?;
         self.catch_up().await?;
@@ -59,6 +60,9 @@ impl Core {
             let state = &self.machine.read().state;
             match (mark, finding) {
                 (LossMark::Accepted, _) => records.extend(state.verdict_on((loss, mark), true)),
+                (LossMark::Suspected, _) if are_own && state.takes_word_for(loss) => {
+                    records.extend(state.verdict_on((loss, mark), true))
+                }
                 (_, Ok(Ok(is_lacking))) => {
                     records.extend(state.verdict_on((loss, mark), is_lacking))
                 }

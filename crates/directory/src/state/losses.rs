@@ -5,6 +5,9 @@ use spectra::LabId;
 use super::{LabChange, State};
 use crate::{DirectoryError, Loss, LossMark, Losses, Revocation, Sighting};
 
+/// A lab with so many records of losses may add no more, so it cannot fill the state with them.
+const MAX_OWN_LOSSES: usize = 512;
+
 impl State {
     pub fn losses_of(&self, id: LabId) -> Vec<(Loss, LossMark)> {
         self.revocations.losses_of(id)
@@ -12,6 +15,18 @@ impl State {
 
     pub(crate) fn has_found(&self, loss: Loss) -> bool {
         self.holds(&loss.record(LossMark::Found))
+    }
+
+    pub(crate) fn takes_own_losses_of(&self, id: LabId) -> bool {
+        self.losses_of(id).len() < MAX_OWN_LOSSES
+    }
+
+    /// Whether a suspicion of the lab's own counts without a comparison. The node that is about to
+    /// confirm a lab names the era, and has all the records that the directory will get.
+    pub fn takes_word_for(&self, loss: Loss) -> bool {
+        loss.era == self.eras.current
+            && (loss, LossMark::Suspected) != Loss::enquiry(loss.lab)
+            && self.labs.get(&loss.lab).is_some_and(|lab| lab.confirmed_at.is_none())
     }
 
     /// What to record of a loss that was asked about, now that the lab is known to lack it or not.

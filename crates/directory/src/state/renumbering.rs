@@ -41,6 +41,9 @@ impl State {
         if lab.published < seen.deposits {
             return Err(DirectoryError::unavailable("a lab has yet to publish its records again"));
         }
+        if Sighting::Deposits(seen) == Sighting::of_count(seen.deposits) {
+            return Ok(Comparison::Known { has_lost: false });
+        }
         let (own, index) = (lab.deposits.history_with(seen.deposits), volume_of(seen.deposits));
         Ok(match lab.deposits.bounds(index).filter(|_| own.deposits != seen.deposits) {
             Some(bounds) => Comparison::InVolume(seen, VolumeId { lab: id, index }, bounds),

@@ -17,7 +17,7 @@ async fn a_lost_number_goes_to_no_other_file_until_its_own_lab_accepts_the_loss(
     persist(|| lab.restore(nothing.clone(), 1)).await;
     let seen = |count| [Loss::suspected(LabId(0), Sighting::Deposits(history_of(1..=count)))];
     let is_forbidden = |error| matches!(error, Some(DirectoryError::Forbidden(_)));
-    assert!(is_forbidden(lab.review_losses(&seen(3)).await.err()));
+    assert!(is_forbidden(cluster.lab(1).review_losses(&seen(3)).await.err()));
     assert_eq!(gateway.review_losses(&seen(1)).await, Ok(vec![]));
     let [(loss, LossMark::Found)] = gateway.review_losses(&seen(3)).await.unwrap()[..] else {
         panic!("the loss is not found")
@@ -32,6 +32,22 @@ async fn a_lost_number_goes_to_no_other_file_until_its_own_lab_accepts_the_loss(
     // A gateway that was away had seen less.
     gateway.review_losses(&seen(2)).await.unwrap();
     assert_eq!(persist(other).await, 2);
+}
+
+#[tokio::test]
+async fn a_lab_reports_its_own_losses_before_it_confirms_and_cannot_fill_the_state_with_them() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (lab, id) = (cluster.lab(0), LabId(0));
+    record(&lab, 1).await;
+    let era = persist(|| lab.ledger(0)).await.era;
+    let seen = [Sighting::of_count(2)];
+    assert!(lab.report_own_losses(id, None, &seen).await.is_err(), "it cannot be compared yet");
+    assert_eq!(persist(|| lab.report_own_losses(id, Some(era), &seen)).await.open().count(), 1);
+
+    let many = Vec::from_iter((1..=600).map(Sighting::Removal));
+    let full = persist(|| lab.report_own_losses(id, Some(era), &many)).await;
+    let more = [Sighting::Removal(601)];
+    assert_eq!(persist(|| lab.report_own_losses(id, Some(era), &more)).await, full);
 }
 
 #[test]

@@ -317,6 +317,10 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let (era, renumbered) = api.driver.query(|machine| machine.numbering());
     let (lab, era) = (api.lab.clone(), format!("{:x}", era.number()));
     let mut list = DepositList { lab, era, renumbered, withdrawn_files, ..DepositList::default() };
+    for file in api.driver.query(|machine| Vec::from_iter(machine.set_aside().copied())) {
+        let name = storage.library.name_of(&file).unwrap_or_default();
+        list.set_aside.push(api::SetAsideFile { name, digest: library::hex(&file) });
+    }
     loop {
         let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
         if page.is_empty() {

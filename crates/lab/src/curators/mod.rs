@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 use api::Problem;
 use axum::http::StatusCode;
-use axum::routing::{delete, get, put};
+use axum::routing::{delete, get, post, put};
 use axum::{Extension, Router};
 
 use self::context::CuratorApi;
@@ -43,6 +43,7 @@ pub fn router(
     status: Router,
 ) -> Router {
     Router::new()
+        .route("/v1/adoptions", post(settlement::adopt))
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
         .route("/v1/deposits/{number}/digest/{digest}", put(settlement::settle))

@@ -1,16 +1,16 @@
-//! What only a curator can decide after a restore: which of two files has a disputed number, and
-//! that the lab goes on without what it has lost.
+//! What only a curator can decide after a restore: which of two files has a disputed number, that
+//! the files which are set aside get numbers, and that the lab goes on without what it has lost.
 
 use std::sync::Arc;
 
-use api::{AcceptedLoss, Problem, SettledDeposit};
+use api::{AcceptedLoss, AdoptedFiles, Problem, SettledDeposit};
 use axum::extract::{Path, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 
 use super::context::CuratorApi;
 use crate::chores::losses::LossWatch;
-use crate::machine::{Refusal, Request};
+use crate::machine::{Refusal, Request, Response};
 
 pub async fn settle(
     State(api): State<Arc<CuratorApi>>,
@@ -24,6 +24,28 @@ pub async fn settle(
     let settling = api.driver.request(Request::Settle { number, keep });
     api.driver.storage().unless_hung(0, settling).await??;
     Ok(Json(SettledDeposit { lab: api.lab.clone(), deposit: number, digest: library::hex(&keep) }))
+}
+
+pub async fn adopt(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<AdoptedFiles>, Problem> {
+    api.authorize(&headers)?;
+    match api.driver.storage().unless_hung(0, api.driver.request(Request::Adopt)).await? {
+        Ok(Response::Adopted(mut deposits)) => {
+            deposits.sort_unstable();
+            let left = api.driver.query(|machine| machine.set_aside().count() as u32);
+            Ok(Json(AdoptedFiles { lab: api.lab.clone(), deposits, left }))
+        }
+        Ok(_) => unreachable!("an adoption is answered with its numbers"),
+        Err(Refusal::Directory(error)) if error.is_for_lost_number() => Err(Problem::new(
+            StatusCode::CONFLICT,
+            "the files may get other numbers than their receipts have, so they are numbered only \
+             once the lab's loss is accepted. Start the lab on a later copy of its `data_dir`, or \
+             run `spectramesh lab settle --adopt --accept-loss`",
+        )),
+        Err(refusal) => Err(refusal.into()),
+    }
 }
 
 pub async fn accept_loss(

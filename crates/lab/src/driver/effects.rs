@@ -105,6 +105,10 @@ impl Effects {
                 }
             }
             Action::Bar(era, digests) => Event::Barred(directory.in_era(era).bar(&digests).await),
+            Action::RecordLosses(era, lost) => {
+                let losses = directory.report_own_losses(*lab, era, &lost).await;
+                Event::LossesRecorded(losses.map(|losses| progress.tell(Event::Losses(losses))))
+            }
             Action::Publish(era, count) => {
                 Event::Published(directory.in_era(era).publish(count).await)
             }

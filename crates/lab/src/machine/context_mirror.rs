@@ -308,7 +308,7 @@ mod tests {
         ledger.append(record(SealedName::of_parts(&[], Some((version, &[0; 28])))));
 
         let (era, mut turn) = (Era::numbered(2), Turn::at(DualClockInstant::now()));
-        let mut inventory = Inventory::new(ledger, Vec::new(), Default::default(), &turn);
+        let mut inventory = Inventory::new(ledger, Vec::new(), Default::default());
         mirror.step(Some(era), &inventory, &Peers::new(0), &mut turn);
         let ledger = inventory.ledger_mut();
         let deposits = vec![record(SealedName::default())];
@@ -329,7 +329,7 @@ mod tests {
     #[test]
     fn a_name_is_sealed_anew_when_its_file_comes() {
         let (mut mirror, mut turn) = (ContextMirror::default(), Turn::at(DualClockInstant::now()));
-        let mut inventory = Inventory::new(Ledger::default(), vec![], Default::default(), &turn);
+        let mut inventory = Inventory::new(Ledger::default(), vec![], Default::default());
         let (era, peers, page) = (Some(Era::default()), Peers::new(0), page_of(None));
         inventory.append(page.page.deposits[0].clone(), &mut turn);
         mirror.step(era, &inventory, &peers, &mut turn);
@@ -353,8 +353,7 @@ mod tests {
         for (own, theirs) in [(&given, &corrected), (&corrected, &given)] {
             let (mut mirror, mut turn) =
                 (ContextMirror::default(), Turn::at(DualClockInstant::now()));
-            let mut inventory =
-                Inventory::new(Ledger::default(), vec![], Default::default(), &turn);
+            let mut inventory = Inventory::new(Ledger::default(), vec![], Default::default());
             let read = mirror.read_disputed(Era::default(), 1);
             mirror.step(None, &inventory, &Peers::new(0), &mut turn);
             let page =

@@ -32,16 +32,12 @@ pub fn unrecorded_withdrawals(
     numbers.filter(|&number| !is_recorded(number)).collect()
 }
 
-/// The files whose bins the directory needs. `with_uncommitted` adds those that have no record.
-pub fn to_describe(
-    inventory: &Inventory,
-    page: &DepositPage,
-    with_uncommitted: bool,
-) -> Vec<Digest> {
+/// The files whose bins the directory needs. `with_new` adds those that are to be adopted.
+pub fn to_describe(inventory: &Inventory, page: &DepositPage, with_new: bool) -> Vec<Digest> {
     let ledger = inventory.ledger();
     let lost = ledger.records_after(page.count).filter(|record| !ledger.is_retired(record.number));
-    let uncommitted = inventory.uncommitted().keys().filter(|_| with_uncommitted);
-    lost.map(|record| &record.digest).chain(uncommitted).copied().collect()
+    let new = inventory.unnumbered.to_adopt().iter().filter(|_| with_new);
+    lost.map(|record| &record.digest).chain(new).copied().collect()
 }
 
 /// All that the ledger has and `page` lacks, and after it the `files` that have no record. The two

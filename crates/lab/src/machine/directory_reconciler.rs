@@ -32,11 +32,10 @@ use super::rounds::{Rounds, Ticket};
 use super::saver::LedgerSaver;
 use super::sync_message::LedgerTrust;
 use super::turn::{RETRY, Turn};
+use super::unnumbered::LATE_COMMITS_END;
 
 /// Bounds what a lab costs the directory if every batch asks for a read.
 const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
-/// A record whose reply never came may commit for up to so long afterwards.
-const LATE_COMMITS_END: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 enum Stage {
@@ -110,6 +109,8 @@ pub struct DirectoryReconciler {
     recorded: (u32, usize),
     /// The era of the latest read, and whether it said that the lab's numbers were given anew.
     numbering: (Era, bool),
+    /// Some read since the start has found that the directory may be a backup.
+    has_found_unconfirmed: bool,
     marks: MarkReads,
     /// As of the node's first read, or later.
     pub losses: Losses,
@@ -176,6 +177,10 @@ impl DirectoryReconciler {
         {
             self.fail(error, turn);
         }
+    }
+
+    pub fn has_found_unconfirmed(&self) -> bool {
+        self.has_found_unconfirmed
     }
 
     pub fn numbering(&self) -> (Era, bool) {
@@ -313,6 +318,7 @@ impl DirectoryReconciler {
         self.numbering = (page.era, page.is_renumbered);
         self.earlier_eras = earlier_eras(&page);
         self.starts = Some(page.starts);
+        self.has_found_unconfirmed |= !page.is_confirmed;
         if self.standing.numbered_in != Some(page.era) {
             (self.standing.numbered_in, self.era) = (None, None);
         }
@@ -470,8 +476,7 @@ impl DirectoryReconciler {
         self.describe_to_confirm(page, inventory, peers, turn);
     }
 
-    /// A lone node that has just started cannot ask a peer what its ledger file may have lost. So it
-    /// takes every file without a record for one that was acknowledged, unless its number is a lost one.
+    /// A lone node that has just started numbers its generated deposits on the way, many in a call.
     fn describe_to_confirm(
         &mut self,
         page: DepositPage,

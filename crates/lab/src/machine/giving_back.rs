@@ -8,14 +8,18 @@
 use super::services::Services;
 use super::turn::Turn;
 
-/// Lets a pass confirm the lab once the directory has the ledger's marks and contexts.
+/// Lets a pass confirm the lab once the directory has the ledger's marks and contexts, and knows
+/// what the node has lost.
 pub fn step(services: &mut Services, turn: &mut Turn) {
-    let Services { inventory, reconciler, bars, mirror, .. } = services;
+    let Services { inventory, reconciler, bars, mirror, loss_reporter, .. } = services;
+    loss_reporter.step(reconciler, inventory, turn);
     if reconciler.era().is_some() {
         mirror.on_confirmed();
     }
     if let Some([marks, contexts]) = reconciler.awaited(|| [bars.ticket(), mirror.read_again()])
-        && (bars.outcome(marks) == Some(true) && mirror.has_given_back(contexts)
+        && (bars.outcome(marks) == Some(true)
+            && mirror.has_given_back(contexts)
+            && loss_reporter.is_done()
             || inventory.ledger().has_left())
     {
         reconciler.confirm(inventory.ledger(), turn);

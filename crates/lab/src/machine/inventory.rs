@@ -4,21 +4,17 @@
 //! the machine each close one kind of gap.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::time::{Duration, Instant};
 
 use directory::RecordedDeposit;
 use library::Digest;
-use spectra::ShortDigest;
 
 use super::ledger::Ledger;
 use super::line_marks::is_line_mark;
-use super::lines::{Fate, Lines, LinesOf};
+use super::lines::{Lines, LinesOf};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
-
-/// How long a new file is left to the request that brought it, on whichever node.
-const LEFT_TO_ITS_REQUEST: Duration = Duration::from_secs(10);
+use super::unnumbered::Unnumbered;
 
 pub struct Inventory {
     ledger: Ledger,
@@ -34,12 +30,7 @@ pub struct Inventory {
     unsearchable: BTreeSet<u32>,
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
     lost: BTreeSet<u32>,
-    /// Files that have no record and are neither withdrawn nor withheld, and when to make one.
-    uncommitted: BTreeMap<Digest, Instant>,
-    /// Those of the uncommitted that the peers have refused, and of which nothing is in memory.
-    put_aside: HashSet<Digest>,
-    /// See [`Fate::Withheld`]. Each comes with what it replaces.
-    withheld: BTreeMap<Digest, ShortDigest>,
+    pub unnumbered: Unnumbered,
     /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
     /// Those that are being received, read or saved, perhaps after their curator has hung up.
@@ -47,16 +38,15 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    pub fn new(ledger: Ledger, files: Vec<Digest>, index: IndexContents, turn: &Turn) -> Self {
-        let is_uncommitted =
+    pub fn new(ledger: Ledger, files: Vec<Digest>, index: IndexContents) -> Self {
+        let mut unnumbered = Unnumbered::default();
+        let has_no_number =
             |file: &&Digest| ledger.number_of(file).is_none() && !ledger.is_withdrawn(file);
-        let uncommitted = files.iter().filter(is_uncommitted);
+        files.iter().filter(has_no_number).for_each(|file| unnumbered.add(*file));
         let mut inventory = Inventory {
-            uncommitted: uncommitted.map(|file| (*file, turn.now.monotonic)).collect(),
-            put_aside: HashSet::new(),
+            unnumbered,
             uploads: 0,
             unerased: [(); 2].map(|()| ledger.withdrawn_files().copied().collect()),
-            withheld: BTreeMap::new(),
             lines: Lines::default(),
             files: files.into_iter().collect(),
             unproven: BTreeMap::new(),
@@ -147,57 +137,9 @@ impl Inventory {
         &self.lost
     }
 
-    pub fn uncommitted(&self) -> &BTreeMap<Digest, Instant> {
-        &self.uncommitted
-    }
-
     /// Whether this node has a deposit that may still get a number.
     pub fn holds_unsettled(&self) -> bool {
-        self.uploads > 0 || !self.uncommitted.is_empty()
-    }
-
-    /// How many uncommitted files may have a segment that waits in memory.
-    pub fn backlog(&self) -> usize {
-        self.uncommitted.len() - self.put_aside.len()
-    }
-
-    /// Leaves an uncommitted file alone until then, and drops its segment.
-    pub fn put_aside(&mut self, digest: Digest, until: Instant, turn: &mut Turn) {
-        if let Some(due) = self.uncommitted.get_mut(&digest) {
-            *due = until;
-            self.put_aside.insert(digest);
-            turn.act(Action::Unstage(digest));
-        }
-    }
-
-    /// Leaves an uncommitted file alone for as long as that is its fate.
-    pub fn withhold(&mut self, digest: Digest, replaces: ShortDigest, turn: &mut Turn) {
-        if self.uncommitted.remove(&digest).is_some() {
-            self.put_aside.remove(&digest);
-            self.withheld.insert(digest, replaces);
-            turn.act(Action::Unstage(digest));
-        }
-    }
-
-    /// The numbers of the deposits that the withheld files replace.
-    pub fn withheld(&self) -> impl Iterator<Item = u32> {
-        self.withheld.iter().filter_map(|(new, it)| Some(self.lines().named_by(*new, *it)?.number))
-    }
-
-    pub fn review_withheld(&mut self, turn: &Turn) {
-        let lines = self.lines.of(&self.ledger);
-        let is_decided =
-            |digest: &Digest, it: &mut _| lines.fate(*digest, Some(*it)) != Fate::Withheld;
-        let decided = self.withheld.extract_if(.., is_decided);
-        self.uncommitted.extend(decided.map(|(digest, _)| (digest, turn.now.monotonic)));
-    }
-
-    /// No request will finish this file, so the settler need not wait for one.
-    pub fn leave_to_settler(&mut self, digest: Digest, turn: &mut Turn) {
-        if let Some(due) = self.uncommitted.get_mut(&digest) {
-            *due = turn.now.monotonic;
-            turn.wake_at = Some(*due);
-        }
+        self.uploads > 0 || self.unnumbered.unsettled_count() > 0
     }
 
     /// Puts files in the order in which the directory should number them: as the ledger has them,
@@ -231,7 +173,7 @@ impl Inventory {
         fits
     }
 
-    /// Gives up the numbers beyond `count`. Their files will be recorded anew.
+    /// Gives up the numbers beyond `count`. Their files will be adopted.
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
         self.unsearchable.retain(|&number| number <= count);
         self.lost.retain(|&number| number <= count);
@@ -253,9 +195,7 @@ impl Inventory {
     pub fn withdraw(&mut self, digest: Digest) -> bool {
         let is_new = self.ledger.withdraw(digest);
         if is_new && !is_line_mark(&digest) {
-            self.uncommitted.remove(&digest);
-            self.withheld.remove(&digest);
-            self.put_aside.remove(&digest);
+            self.unnumbered.remove(&digest);
             self.unerased.iter_mut().for_each(|unerased| _ = unerased.insert(digest));
         }
         is_new
@@ -271,6 +211,7 @@ impl Inventory {
     }
 
     pub fn note_file(&mut self, digest: Digest, is_held: bool, turn: &mut Turn) {
+        let is_new = !self.holds(&digest);
         if !is_held {
             self.files.remove(&digest);
             self.unproven.entry(digest).and_modify(|has_stayed| *has_stayed = false);
@@ -281,6 +222,9 @@ impl Inventory {
             self.unerased_mut(LogOrIndex::Log).extend(is_withdrawn.then_some(digest));
         }
         self.review(digest, turn);
+        if is_new {
+            self.unnumbered.await_request(digest, turn);
+        }
     }
 
     /// Says whether the index has lost a deposit that was searchable.
@@ -331,14 +275,10 @@ impl Inventory {
         } else {
             self.to_prove.remove(&digest);
         }
-        // If it is still uncommitted, it may have been sent and staged again.
-        self.put_aside.remove(&digest);
-        self.withheld.remove(&digest);
         if number.is_none() && is_held && !self.ledger.is_withdrawn(&digest) {
-            self.uncommitted.entry(digest).or_insert(turn.after(LEFT_TO_ITS_REQUEST));
-            return;
+            return self.unnumbered.add(digest);
         }
-        self.uncommitted.remove(&digest);
+        self.unnumbered.remove(&digest);
         let is_needed = number.is_some_and(|number| self.is_needed(number));
         if !(is_needed && is_held) {
             turn.act(Action::Unstage(digest));
@@ -359,13 +299,10 @@ impl Inventory {
         let needed = (1..=self.ledger.count()).filter(|&number| self.is_needed(number));
         assert!(needed.eq(self.unsearchable.iter().copied()), "the unsearchable are listed");
         assert!(self.lost.is_subset(&self.unsearchable), "what is lost is unsearchable");
-        let is_uncommitted = |digest: &&Digest| {
-            self.ledger.number_of(digest).is_none()
-                && !self.ledger.is_withdrawn(digest)
-                && !self.withheld.contains_key(*digest)
-        };
-        let uncommitted = BTreeSet::from_iter(self.files.iter().filter(is_uncommitted));
-        assert!(self.uncommitted.keys().eq(uncommitted), "the files without a record are listed");
-        assert!(self.put_aside.iter().all(|file| self.uncommitted.contains_key(file)));
+        let has_no_number =
+            |it: &&Digest| self.ledger.number_of(it).is_none() && !self.ledger.is_withdrawn(it);
+        let listed = self.unnumbered.unsettled().chain(self.unnumbered.set_aside());
+        let expected = BTreeSet::from_iter(self.files.iter().filter(has_no_number));
+        assert_eq!(BTreeSet::from_iter(listed), expected, "the files without a record are listed");
     }
 }

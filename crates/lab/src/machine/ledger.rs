@@ -21,6 +21,7 @@ use super::unsaved_contexts::UnsavedContexts;
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fact {
+    /// The ledger has been checked against the directory. A file with a damaged line does not say so.
     Joined,
     Recorded(RecordedDeposit),
     Agreed(Agreement),
@@ -173,7 +174,8 @@ impl Ledger {
         }
     }
 
-    /// Drops the records beyond `count`, and returns their digests. Their retirements stay, by digest.
+    /// Drops the records beyond `count`, and returns their digests. Their retirements stay, by
+    /// digest, and so does the fact that they have had a number.
     pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
         let is_retired =
             |it: &&RecordedDeposit| self.is_retired(it.number) && !self.is_withdrawn(&it.digest);
@@ -181,7 +183,10 @@ impl Ledger {
         Vec::from_iter(retired).into_iter().for_each(|file| self.note(Topic::Retired, file));
         let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);
         let dropped = Vec::from_iter(dropped);
-        dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
+        for digest in &dropped {
+            self.numbers.remove(digest);
+            self.note(Topic::Displaced, note_of(digest));
+        }
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
         self.published = self.published.min(count);

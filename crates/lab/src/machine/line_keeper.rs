@@ -62,7 +62,6 @@ impl LineKeeper {
         if awaits_read(inventory, reconciler) {
             reconciler.ticket();
         }
-        inventory.review_withheld(turn);
         self.sweep_contexts(inventory, turn);
     }
 

@@ -35,6 +35,8 @@ pub enum LineMark {
 pub enum Topic {
     /// The files that were retired under a number which the ledger has given up.
     Retired,
+    /// The files that have had such a number, and so perhaps a receipt.
+    Displaced,
     /// The deposits for which these sources have got a receipt, though others were recorded.
     StandsFor(Digest),
     /// Each time at which a curator has chosen to keep this deposit as its run's reading.
@@ -73,6 +75,7 @@ impl Topic {
             Topic::PolicyChanged => (17, Digest::default()),
             Topic::PolicyGivenUp => (18, Digest::default()),
             Topic::LossFound => (50, Digest::default()),
+            Topic::Displaced => (52, Digest::default()),
             Topic::LossEnded => (51, Digest::default()),
             Topic::Start(time) => (7, blake3::hash(&time.to_le_bytes()).into()),
         };

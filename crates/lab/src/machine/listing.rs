@@ -90,7 +90,7 @@ impl LabMachine {
     /// See [`api::Removals::deposits`].
     pub fn deposits_so_far(&self) -> u32 {
         let inventory = &self.services.inventory;
-        inventory.ledger().count() + inventory.uncommitted().len() as u32
+        inventory.ledger().count() + inventory.unnumbered.unsettled_count() as u32
     }
 
     /// See [`api::Removals::kept`].

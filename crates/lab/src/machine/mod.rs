@@ -7,6 +7,7 @@
 //!
 //! # Invariants
 //!
+//! - Only a request gives a file its first number.
 //! - Nothing is searched before the ledger has been checked against a confirmed directory.
 //! - Gateways count a deposit only when its number is on the disks of two nodes, or of a lone one.
 //! - A curator is told that something is safe only when it is on the disks of the directory and of
@@ -15,6 +16,7 @@
 //!   them, and only what was withdrawn or replaced is erased.
 //! - A run has one live deposit, and none once it is withdrawn.
 
+mod adopter;
 mod agreements;
 mod bar_mirror;
 mod checked_readings;
@@ -41,6 +43,7 @@ mod line_marks;
 mod lines;
 mod listing;
 mod loss_marks;
+mod loss_reporter;
 mod lost_contexts;
 mod mark_reads;
 mod merging;
@@ -57,11 +60,12 @@ mod requests;
 mod rounds;
 mod saver;
 mod services;
-mod settler;
+mod set_aside;
 mod silent_peer;
 mod status;
 mod sync_message;
 mod turn;
+mod unnumbered;
 mod unsaved_contexts;
 mod upkeep;
 mod verdict;
@@ -82,6 +86,7 @@ pub use self::ledger::Fact;
 use self::ledger::Ledger;
 use self::line_keeper::{awaits_read, holds_up_publishing};
 pub use self::listing::Listing;
+use self::loss_reporter::LossReporter;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;
@@ -109,6 +114,8 @@ pub struct Boot {
     /// The ledger file has no damaged line, and can be appended to.
     pub is_ledger_whole: bool,
     pub files: Vec<Digest>,
+    /// Those of the files that the node has an order to number, if they have no number.
+    pub to_adopt: Vec<Digest>,
     pub index: IndexContents,
 }
 
@@ -128,7 +135,8 @@ impl LabMachine {
         ledger.contexts_mut().held_mut().sign(&boot.author);
         lost_contexts::recall(&mut ledger);
         let mut services = Services {
-            inventory: Inventory::new(ledger, boot.files, boot.index, &turn),
+            loss_reporter: LossReporter::new(&ledger),
+            inventory: Inventory::new(ledger, boot.files, boot.index),
             saver: Default::default(),
             bars: Default::default(),
             policy: PolicyKeeper::new(boot.decisions, boot.author),
@@ -141,6 +149,7 @@ impl LabMachine {
             indexer: Default::default(),
             mirror: Default::default(),
         };
+        boot.to_adopt.into_iter().for_each(|it| services.inventory.unnumbered.order_adoption(it));
         // The node's last run may have been putting back records that the directory had lost.
         services.reconciler.expect_late_commit(&turn);
         let upkeep = Upkeep::new(&mut services, &turn);
@@ -199,7 +208,12 @@ impl LabMachine {
             Event::Notice(notice) => upkeep.on_notice(notice, services),
             Event::UploadBegan => inventory.uploads += 1,
             Event::UploadEnded => inventory.uploads -= 1,
-            Event::File { digest, is_held } => inventory.note_file(digest, is_held, turn),
+            Event::File { digest, is_held } => {
+                if !is_held {
+                    upkeep.set_aside.on_gone(&digest);
+                }
+                inventory.note_file(digest, is_held, turn)
+            }
             Event::Index(index) => upkeep.has_caught_up &= !inventory.note_index(index, turn),
             Event::Names(records) => {
                 records.into_iter().for_each(|record| inventory.ledger_mut().take_name(record));
@@ -219,13 +233,16 @@ impl LabMachine {
                 bars.on_read(era, digests, inventory);
             }
             Event::Barred(outcome) => bars.on_written(outcome, reconciler, turn),
+            Event::LossesRecorded(outcome) => {
+                services.loss_reporter.on_recorded(outcome, reconciler, turn)
+            }
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
                 // An error may hide a success, even if no commit waits for it any more.
                 if number.is_err() {
                     reconciler.expect_late_commit(turn);
                 }
-                let commits = requests.commits().chain(&mut upkeep.settler.commit);
+                let commits = requests.commits().chain(&mut upkeep.adopter.commit);
                 commits.for_each(|commit| commit.on_recorded(&digest, era, &number));
             }
             Event::Published(outcome) => {
@@ -258,21 +275,24 @@ impl LabMachine {
                 }
             }
             Event::Offered { peer, digest, kept } => {
-                let commits = requests.commits().chain(&mut upkeep.settler.commit);
+                let commits = requests.commits().chain(&mut upkeep.adopter.commit);
                 commits.for_each(|commit| commit.on_offered(peer, &digest, kept));
             }
             Event::Fetched(outcome) => upkeep.refill.on_fetched(outcome, inventory, turn),
             Event::Described(DescribeReason::Restoring, files) => {
                 reconciler.on_described(files, inventory, turn);
             }
-            Event::Described(DescribeReason::Settling, files) => {
-                upkeep.settler.on_described(files, inventory, turn)
+            Event::Described(DescribeReason::Adopting, files) => {
+                upkeep.adopter.on_described(files, inventory, turn)
+            }
+            Event::Described(DescribeReason::SetAside, files) => {
+                upkeep.set_aside.on_described(files, turn)
             }
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
             Event::IndexChecked(outcome) => upkeep.index_check.on_checked(outcome, inventory, turn),
-            Event::Discarded(outcome) => upkeep.settler.discarder.on_discarded(outcome, turn),
+            Event::Discarded(outcome) => upkeep.set_aside.discarder.on_discarded(outcome, turn),
             Event::IndexCleared => indexer.on_cleared(),
             Event::Erased(store, outcome) => {
                 upkeep.erasers[store as usize].on_erased(outcome, inventory, turn);
@@ -289,16 +309,17 @@ impl LabMachine {
         let Services { inventory, saver, peers, reconciler, .. } = services;
         reconciler.await_peers(has_caught_up, inventory, saver, peers, turn);
         giving_back::step(services, turn);
-        upkeep.erase_and_settle(services, turn);
+        upkeep.erase_and_adopt(services, turn);
         // One request may fill the gap in the ledger for which another waits.
         loop {
             let count = services.inventory.ledger().count();
             upkeep.lines.step(services, turn);
-            requests.step(upkeep.settler.is_open(), services, turn);
+            requests.step(upkeep.is_open(), services, turn);
             if count == services.inventory.ledger().count() {
                 break;
             }
         }
+        services.inventory.unnumbered.step(turn);
         upkeep.catch_up(services, turn);
         let Services { inventory, silent_peer, peers, reconciler, mirror, .. } = services;
         if !inventory.ledger().has_left() {
@@ -431,10 +452,11 @@ impl LabMachine {
     /// Whether the node keeps a file that a peer offers.
     pub fn may_keep(&self, digest: &Digest) -> bool {
         let inventory = &self.services.inventory;
-        let has_room = inventory.backlog() < 2 * MAX_UNCOMMITTED
+        let has_room = inventory.unnumbered.backlog() < 2 * MAX_UNCOMMITTED
+            && self.upkeep.has_ledger()
             && self.services.reconciler.allows_copy(digest, inventory.ledger());
         !inventory.ledger().is_withdrawn(digest)
-            && !self.upkeep.settler.discarder.has(digest)
+            && !self.upkeep.set_aside.discarder.has(digest)
             && (has_room || inventory.holds(digest))
     }
 
@@ -451,6 +473,11 @@ impl LabMachine {
                         || reconciler.allows_copy(digest, inventory.ledger())
                 }
             }
+    }
+
+    /// The files that have no number, and get none unasked.
+    pub fn set_aside(&self) -> impl Iterator<Item = &Digest> {
+        self.services.inventory.unnumbered.set_aside().iter()
     }
 
     /// The lab's records as this node knows them, whatever state it is in.

@@ -216,11 +216,6 @@ impl Peers {
         self.all.iter().any(|peer| peer.is_030 == Some(true))
     }
 
-    /// Whether one that runs 0.3.0 may be saving a deposit. An unheard one counts `if_unheard`.
-    pub fn is_one_of_030_unsettled(&self, ticket: Ticket, if_unheard: bool) -> bool {
-        self.all.iter().any(|peer| peer.is_030.unwrap_or(if_unheard) && peer.settled < ticket)
-    }
-
     pub fn have_all_settled_once(&self) -> bool {
         self.all.iter().all(|peer| peer.settled > Ticket::default())
     }

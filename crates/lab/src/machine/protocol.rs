@@ -5,7 +5,7 @@ use std::time::Duration;
 use context::{DepositContext, Field};
 use directory::{
     ContextVersion, DepositPage, DirectoryError, Era, Losses, NewDeposit, RecordBasis,
-    RecordedDeposit, Restoration, RetirementNotice, Settlement,
+    RecordedDeposit, Restoration, RetirementNotice, Settlement, Sighting,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
@@ -48,6 +48,8 @@ pub enum Request {
     AwaitUploads(Duration),
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
+    /// Numbers the files that are set aside at this node.
+    Adopt,
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
     CatchUp,
     Withdraw(DepositName),
@@ -97,6 +99,8 @@ pub enum Response {
     Done,
     /// The deposit's number.
     Saved(u32),
+    /// The numbers that the files have got.
+    Adopted(Vec<u32>),
     /// Whether the lab may hold a deposit that is in no list yet, and will be.
     CaughtUp {
         is_unsettled: bool,
@@ -156,6 +160,7 @@ pub enum Event {
     Changed(Result<(), DirectoryError>),
     /// Whether the directory keeps them.
     Barred(Result<bool, DirectoryError>),
+    LossesRecorded(Result<(), DirectoryError>),
     NamesRead(Result<NamesPage, DirectoryError>),
     /// With the records that the directory was given new names for.
     ContextsRecorded(Result<Vec<RecordedDeposit>, DirectoryError>),
@@ -217,6 +222,10 @@ pub enum Action {
     RecordContexts(Era, Vec<ToSeal>),
     /// Has the directory keep these withdrawn digests. Ends in [`Event::Barred`].
     Bar(Era, Vec<Digest>),
+    /// Has the directory record a loss for each of these that the lab lacks. If the lab is still
+    /// unconfirmed in this era, the node's word for that counts. It succeeds only after an
+    /// [`Event::Losses`], and ends in [`Event::LossesRecorded`].
+    RecordLosses(Option<Era>, Vec<Sighting>),
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
     /// The record takes the deposit's context along, so that every node which counts the deposit
@@ -288,7 +297,8 @@ pub enum DirectoryChange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DescribeReason {
     Restoring,
-    Settling,
+    Adopting,
+    SetAside,
 }
 
 /// A file in the log that is whole and durable.

@@ -151,7 +151,7 @@ impl LabMachine {
                 || of_same_start.contains(&it.number)
         };
         let mut old = ledger.records_after(0).filter(counts).peekable();
-        let uncommitted = self.services.inventory.uncommitted().keys();
+        let uncommitted = self.services.inventory.unnumbered.unsettled();
         let unnumbered = uncommitted.filter(|_| all).copied().collect();
         if old.peek().is_none() {
             return ToCompare { unnumbered, ..ToCompare::default() };
@@ -186,7 +186,7 @@ impl LabMachine {
     pub fn has_seen_all_settled(&self) -> bool {
         let services = &self.services;
         self.status().is_ready
-            && services.inventory.uncommitted().is_empty()
+            && services.inventory.unnumbered.unsettled_count() == 0
             && services.peers.have_all_settled_once()
     }
 }

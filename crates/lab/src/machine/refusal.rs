@@ -124,6 +124,8 @@ pub enum Refusal {
     Stuck(String),
     #[error("too many of the lab's deposits are waiting for the directory; try again")]
     Backlog,
+    #[error("a file in the node's `log/` cannot be read; its log names the file and the cause")]
+    Unreadable,
     #[error(
         "a deposit needs two of the lab's nodes, and no other answers or has room for it; try \
          again, or start one"

@@ -6,6 +6,7 @@ use super::directory_reconciler::DirectoryReconciler;
 use super::indexer::Indexer;
 use super::inventory::Inventory;
 use super::loss_marks::LossMarks;
+use super::loss_reporter::LossReporter;
 use super::peers::Peers;
 use super::policy::PolicyKeeper;
 use super::policy_marks::PolicyMarks;
@@ -21,6 +22,7 @@ pub struct Services {
     pub policy: PolicyKeeper,
     pub policy_marks: PolicyMarks,
     pub loss_marks: LossMarks,
+    pub loss_reporter: LossReporter,
     pub peers: Peers,
     pub silent_peer: SilentPeer,
     pub reconciler: DirectoryReconciler,

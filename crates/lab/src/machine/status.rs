@@ -37,7 +37,7 @@ pub struct SearchStatus {
     pub has_lost_policy: bool,
     /// The node has checked its ledger, and erased what it had to.
     pub is_ready: bool,
-    /// It has also settled the deposits that earlier runs left, and takes new ones.
+    /// It has also numbered its generated deposits, and takes new ones.
     pub is_open: bool,
     /// None of the lab's other nodes answers, so no deposit can get its second copy.
     pub lacks_peer: bool,
@@ -87,7 +87,9 @@ pub struct ListedDeposit {
 pub struct OperatorReport {
     pub recorded: u32,
     pub searchable_through: u32,
-    pub uncommitted: usize,
+    /// Files without a number that may still get one, and those that get none unasked.
+    pub unsettled: usize,
+    pub set_aside: usize,
     pub lost: Vec<u32>,
     /// The deposits whose latest contexts the node lacks, and cannot decrypt.
     pub lost_contexts: Vec<u32>,
@@ -95,8 +97,6 @@ pub struct OperatorReport {
     pub half_replaced: Vec<(u32, u32)>,
     /// Pairs of live replacements of one run, of which neither replaces the other.
     pub rivals: Vec<(u32, u32)>,
-    /// The withdrawn deposits of which an unfinished replacement lies here, unsearched.
-    pub withheld: Vec<u32>,
     pub has_left: bool,
     /// Why the node cannot get the deposits that it lacks.
     pub cannot_catch_up: Option<String>,

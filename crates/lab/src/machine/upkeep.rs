@@ -6,6 +6,7 @@ use std::time::Instant;
 use directory::RetirementNotice;
 use search::{CatchUpHint, EraId};
 
+use super::adopter::Adopter;
 use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::{HintedRetirements, NoticedRetirements};
@@ -15,8 +16,9 @@ use super::line_keeper::LineKeeper;
 use super::protocol::LogOrIndex;
 use super::refill::{Refill, lacking};
 use super::requests::policy_change::PolicyCatchUp;
+use super::rounds::Ticket;
 use super::services::Services;
-use super::settler::Settler;
+use super::set_aside::SetAsideReview;
 use super::status::{Health, OperatorReport, SearchStatus};
 use super::turn::Turn;
 
@@ -24,7 +26,8 @@ use super::turn::Turn;
 const SMALL_INDEX: u64 = 50_000;
 
 pub struct Upkeep {
-    pub settler: Settler,
+    pub adopter: Adopter,
+    pub set_aside: SetAsideReview,
     pub lines: LineKeeper,
     pub refill: Refill,
     pub index_check: IndexCheck,
@@ -40,6 +43,10 @@ pub struct Upkeep {
     spare_index_until: Option<Instant>,
     /// Since it started, the node has checked its ledger and erased what that called withdrawn.
     has_started: bool,
+    /// The ledger's file says that it has been checked against the directory. Until then the node
+    /// takes no new file, which after a power cut would [pass for a lost deposit](super::loss_reporter).
+    has_ledger: bool,
+    first_save: Option<Ticket>,
     /// Every deposit has been searchable at some time since the start or the last rebuild.
     pub has_caught_up: bool,
 }
@@ -50,7 +57,10 @@ impl Upkeep {
         let mut noticed = NoticedRetirements::default();
         noticed.update(services.inventory.ledger());
         Upkeep {
-            settler: Settler::default(),
+            adopter: Adopter::default(),
+            set_aside: SetAsideReview::default(),
+            has_ledger: services.inventory.ledger().has_joined(),
+            first_save: None,
             lines: LineKeeper::default(),
             refill: Refill::default(),
             index_check: IndexCheck::default(),
@@ -67,6 +77,15 @@ impl Upkeep {
 
     pub fn is_ready(&self, services: &Services) -> bool {
         self.has_started && services.reconciler.is_reconciled()
+    }
+
+    pub fn has_ledger(&self) -> bool {
+        self.has_ledger
+    }
+
+    /// Whether the node takes new deposits.
+    pub fn is_open(&self) -> bool {
+        self.has_ledger && self.adopter.is_open()
     }
 
     fn may_search(&self, services: &Services) -> bool {
@@ -101,9 +120,13 @@ impl Upkeep {
     }
 
     /// The steps that requests wait for.
-    pub fn erase_and_settle(&mut self, services: &mut Services, turn: &mut Turn) {
+    pub fn erase_and_adopt(&mut self, services: &mut Services, turn: &mut Turn) {
         self.policy_catch_up.take_if(|catch_up| catch_up.is_over(services, turn));
         let Services { inventory, reconciler, saver, .. } = services;
+        if !self.has_ledger && inventory.ledger().has_joined() {
+            let saved = *self.first_save.get_or_insert_with(|| saver.ticket(inventory.ledger()));
+            self.has_ledger = saver.outcome(saved) == Some(true);
+        }
         self.grace.step(inventory.ledger().retired(), self.has_started, turn);
         inventory.ledger_mut().erase_contexts(self.grace.expired());
         self.spare_index_until.take_if(|until| turn.has_reached(*until));
@@ -117,7 +140,8 @@ impl Upkeep {
         self.has_started |= reconciler.is_reconciled()
             && !(is_about_to_erase || log.is_busy() || is_small && index.is_busy());
         if self.is_ready(services) && !services.inventory.ledger().has_left() {
-            self.settler.step(services, turn);
+            self.adopter.step(services, turn);
+            self.set_aside.step(services, turn);
         }
     }
 
@@ -190,7 +214,7 @@ impl Upkeep {
             has_lost_policy: self.has_lost_policy(services),
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
             is_ready,
-            is_open: self.settler.is_open(),
+            is_open: self.is_open(),
             lacks_peer: services.peers.are_all_down(),
             contexts: inventory.ledger().contexts().table().clone(),
             has_names: services.mirror.has_read(),
@@ -205,11 +229,11 @@ impl Upkeep {
             lost_contexts: lacking.filter_map(|it| inventory.ledger().number_of(it)).collect(),
             recorded: inventory.ledger().count(),
             searchable_through: self.status(services).through,
-            uncommitted: inventory.uncommitted().len(),
+            unsettled: inventory.unnumbered.unsettled_count(),
+            set_aside: inventory.unnumbered.set_aside().len(),
             lost: inventory.lost().iter().copied().collect(),
             half_replaced: inventory.lines().left_in_doubt(),
             rivals: inventory.lines().searched_rivals(),
-            withheld: inventory.withheld().collect(),
             has_left: inventory.ledger().has_left(),
             cannot_catch_up: self.cannot_catch_up(services).cloned(),
             cannot_erase: self.cannot_erase(services),

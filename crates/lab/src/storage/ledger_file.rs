@@ -48,6 +48,10 @@ impl LedgerFile {
         let sync = |path| File::open(path).and_then(|file| file.sync_all()).is_ok();
         let is_synced = self.path.ancestors().take(2).all(sync);
         let is_whole = is_synced && text.ends_with('\n') && facts.len() == text.lines().count();
+        // What is damaged may have been a number, unlike a last line that a power cut has torn.
+        if facts.len() < text.matches('\n').count() {
+            facts.retain(|fact| *fact != Fact::Joined);
+        }
         let is_marked = self.departure.try_exists().with_context(|| {
             format!("cannot tell from {} whether the lab has left", self.departure.display())
         })?;

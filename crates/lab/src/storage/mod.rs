@@ -1,5 +1,6 @@
 //! A node's disk: the library of deposits, the ledger file and the policy file.
 
+pub mod adoption_order;
 pub mod disk_space;
 pub mod disk_watch;
 pub mod encrypted_names;

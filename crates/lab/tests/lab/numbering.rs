@@ -1,4 +1,4 @@
-//! The index gives deposits their old numbers when the directory and the ledger have both lost them.
+//! The index gives adopted files their old numbers when the directory and the ledger have both lost them.
 
 use directory::{DepositPage, Era, NewDeposit, Reading};
 use library::Digest;
@@ -23,7 +23,13 @@ fn describe(digest: Digest) -> FileDescription {
 /// What a lone node with an empty ledger gives to a directory that has none of its deposits.
 fn order_of_recording(is_confirmed: bool) -> Vec<Digest> {
     let index = IndexContents { deposits: vec![(1, AS_SERVED[0]), (2, AS_SERVED[1])], spectra: 2 };
-    let boot = Boot { files: FILES.to_vec(), index, is_ledger_whole: true, ..Boot::default() };
+    let boot = Boot {
+        files: FILES.to_vec(),
+        to_adopt: FILES.to_vec(),
+        index,
+        is_ledger_whole: true,
+        ..Boot::default()
+    };
     let now = DualClockInstant::now();
     let mut machine = LabMachine::new(boot, now);
     let page = DepositPage { era: Era::numbered(1), is_confirmed, ..DepositPage::default() };

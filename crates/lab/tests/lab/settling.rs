@@ -1,4 +1,4 @@
-//! Files that an earlier run left without a number.
+//! Files that a node has an order to adopt when it starts.
 
 use std::time::Duration;
 
@@ -18,17 +18,10 @@ fn describe(digest: Digest) -> FileDescription {
 
 /// Runs a node of two for 15 s, with a peer that starts at `peer_starts`. Returns the files that the
 /// node sent to the directory.
-fn settle(peer_starts: Duration, has_room: bool) -> (LabMachine, Vec<Digest>) {
-    settle_files(vec![LARGE, SMALL], peer_starts, has_room)
-}
-
-fn settle_files(
-    files: Vec<Digest>,
-    peer_starts: Duration,
-    has_room: bool,
-) -> (LabMachine, Vec<Digest>) {
+fn settle(peer_starts: Duration) -> (LabMachine, Vec<Digest>) {
+    let files = vec![LARGE, SMALL];
     let (mut now, mut recorded) = (DualClockInstant::now(), Vec::new());
-    let boot = Boot { peers: 1, files, ..Boot::default() };
+    let boot = Boot { peers: 1, to_adopt: files.clone(), files, ..Boot::default() };
     let (mut machine, start) = (LabMachine::new(boot, now), now.monotonic);
     let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
     let mut due = vec![Event::Timer];
@@ -49,8 +42,7 @@ fn settle_files(
                     }
                     Action::Compare(peer, _) => Event::Compared(peer, Err("refused".into())),
                     Action::Offer(peer, digest) => {
-                        let is_kept = is_up && (has_room || digest == SMALL);
-                        Event::Offered { peer, digest, kept: is_kept.then(Default::default) }
+                        Event::Offered { peer, digest, kept: is_up.then(Default::default) }
                     }
                     Action::Record(era, NewDeposit { digest, .. }, _) => {
                         recorded.push(digest);
@@ -65,28 +57,9 @@ fn settle_files(
 }
 
 #[test]
-fn a_file_that_the_peer_has_no_room_for_holds_up_no_other() {
-    let (machine, recorded) = settle(Duration::ZERO, false);
-    assert_eq!(recorded, [SMALL]);
-    assert!(machine.status().is_open);
-    assert_eq!(machine.report().uncommitted, 1);
-}
-
-#[test]
-fn files_that_the_peer_has_no_room_for_do_not_fill_the_backlog() {
-    let files = Vec::from_iter((100..164).map(|seed| [seed; 32]));
-    let (mut machine, _) = settle_files(files, Duration::ZERO, false);
-    assert!(machine.status().is_open);
-    let mut now = DualClockInstant::now();
-    now.monotonic += Duration::from_secs(15);
-    let actions = machine.handle(Event::Request(RequestId(1), Request::Admit), now);
-    assert!(!actions.iter().any(|action| matches!(action, Action::Reply(_, Err(_)))));
-}
-
-#[test]
 fn files_keep_their_order_whenever_the_peer_starts() {
     for tenths in 0..100 {
-        let (machine, recorded) = settle(Duration::from_millis(100 * tenths), true);
+        let (machine, recorded) = settle(Duration::from_millis(100 * tenths));
         assert_eq!(recorded, [LARGE, SMALL]);
         assert!(machine.status().is_open);
     }
@@ -95,7 +68,8 @@ fn files_keep_their_order_whenever_the_peer_starts() {
 /// What a node that holds these files tells a curator and its peer, who answers as given or not at all.
 fn is_unsettled(files: Vec<Digest>, peer_holds_unsettled: Option<bool>) -> [bool; 2] {
     let (mut now, mut told) = (DualClockInstant::now(), [None; 2]);
-    let mut machine = LabMachine::new(Boot { peers: 1, files, ..Boot::default() }, now);
+    let mut machine =
+        LabMachine::new(Boot { peers: 1, to_adopt: files.clone(), files, ..Boot::default() }, now);
     let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
     let requests = [Request::CatchUp, Request::Compare(SyncMessage::default())];
     let mut due =
@@ -132,4 +106,17 @@ fn a_confirmed_list_says_whether_any_node_may_hold_a_file_without_a_number() {
     assert_eq!(is_unsettled(vec![SMALL], Some(false)), [true, true]);
     assert_eq!(is_unsettled(vec![], Some(true)), [true, false]);
     assert_eq!(is_unsettled(vec![], None), [true, false]);
+}
+
+#[test]
+fn files_that_are_set_aside_hold_up_no_deposit() {
+    let (files, now) = (Vec::from_iter((100..200).map(|seed| [seed; 32])), DualClockInstant::now());
+    let mut machine =
+        LabMachine::new(Boot { files, facts: vec![Fact::Joined], ..Boot::default() }, now);
+    let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
+    machine.handle(Event::Timer, now);
+    machine.handle(Event::Read(Ok(page)), now);
+    let actions = machine.handle(Event::Request(RequestId(1), Request::Admit), now);
+    assert!(actions.iter().any(|action| matches!(action, Action::Reply(_, Ok(_)))));
+    assert_eq!(machine.set_aside().count(), 100);
 }

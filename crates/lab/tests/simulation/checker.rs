@@ -8,7 +8,7 @@ use directory::DirectoryError;
 use library::Digest;
 use search::{Answer, Member};
 use spectra::{Query, SearchOptions};
-use spectramesh_lab::machine::Fact;
+use spectramesh_lab::machine::{Action, DirectoryChange, Fact};
 
 use crate::curators::ADA;
 use crate::disk::Disk;
@@ -130,6 +130,21 @@ impl Promises {
 }
 
 impl World {
+    /// A file gets its first number only because a curator has asked this run of the node for it.
+    pub fn check_numbering(&self, id: NodeId, action: &Action) {
+        let deposits = match action {
+            Action::Record(_, deposit, _) => std::slice::from_ref(deposit),
+            Action::Change(DirectoryChange::Restore(_, lost, _)) => &lost.deposits,
+            _ => return,
+        };
+        let node = &self.nodes[id];
+        let is_asked = |digest: &Digest| {
+            node.running.as_ref().is_some_and(|it| it.requested.contains(digest))
+                || self.directory.histories[node.lab].iter().any(|it| it.contains(digest))
+        };
+        assert!(deposits.iter().all(|it| is_asked(&it.digest)), "a file is numbered unasked");
+    }
+
     pub fn note_receipt(&mut self, node: NodeId, number: u32, digest: Digest) {
         let lab = self.nodes[node].lab;
         trace!(self, "curator: {} is deposit {number}", files::name(&digest));

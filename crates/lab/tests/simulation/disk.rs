@@ -29,6 +29,8 @@ pub struct Disk {
     pub synced_ledger: Vec<Fact>,
     pub is_ledger_whole: bool,
     pub is_from_backup: bool,
+    /// The files that the node has an order to adopt.
+    pub generated: Vec<Digest>,
 }
 
 /// The policy file lies outside `data_dir`.
@@ -44,6 +46,11 @@ impl Disk {
         self.rejected.remove(&digest);
         let order = self.files.len() as u32 + 1;
         self.files.entry(digest).or_insert(StoredFile { order, is_synced: false, provenance });
+    }
+
+    pub fn generate(&mut self, digest: Digest) {
+        self.write_file(digest, Provenance::default());
+        self.generated.push(digest);
     }
 
     pub fn reading_of(&self, digest: &Digest) -> Option<Provenance> {

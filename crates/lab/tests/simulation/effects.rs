@@ -66,6 +66,7 @@ impl World {
                 move |world| world.serve_change(lab, change).inspect(|_| world.after_change(id)),
                 move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
             ),
+            Action::RecordLosses(era, seen) => self.record_losses(id, era, seen),
             Action::ReadNames { after } => self.read_names(id, after),
             Action::RecordContexts(era, all) => self.record_contexts(id, era, all),
             Action::Record(era, mut deposit, basis) => {

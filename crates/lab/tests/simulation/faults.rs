@@ -7,7 +7,7 @@ use directory::Command;
 use rand::prelude::*;
 use search::{CatchUpHint, EraId};
 use spectra::LabId;
-use spectramesh_lab::machine::Event;
+use spectramesh_lab::machine::{Event, Fact};
 
 use crate::directory_host::member;
 use crate::disk::Disk;
@@ -168,6 +168,7 @@ impl World {
             }
             (1, _) if !disk.ledger.is_empty() => {
                 disk.ledger.remove(self.random.random_range(0..disk.ledger.len()));
+                disk.ledger.retain(|fact| *fact != Fact::Joined);
                 (disk.synced_ledger, disk.is_ledger_whole) = (disk.ledger.clone(), false);
                 self.put_disk(node, disk);
             }

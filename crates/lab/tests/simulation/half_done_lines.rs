@@ -19,14 +19,22 @@ impl World {
         &self.nodes[0].running.as_ref().unwrap().machine
     }
 
-    /// The first node starts again, with a file that is to replace file 1, and with these facts.
+    /// The first node starts again, with these facts and a file that is to replace file 1, and adopts it.
     pub fn find_replacement(&mut self, file: Digest, facts: impl IntoIterator<Item = Fact>) {
         self.stop_node(0, false);
         self.nodes[0].disk.write_file(file, of_a_replacement());
         self.nodes[0].disk.ledger.extend(facts);
         self.promises[0].asked_to_withdraw.extend([digest(1), file]);
         self.start_node(0);
-        self.run_for(ms(30_000));
+        self.run_for(ms(3000));
+        self.request(0, Request::Adopt, |_, _| ());
+        self.run_for(ms(27_000));
+    }
+
+    fn store_and_commit(&mut self, file: Digest, provenance: Provenance) {
+        self.store_file(0, (file, provenance), move |world, _| {
+            world.request(0, Request::Deposit(describe_as(file, provenance)), |_, _| ());
+        });
     }
 
     pub fn mean_to_replace(&mut self, file: Digest) {
@@ -98,11 +106,11 @@ fn the_replacement_of_a_withdrawn_run_is_not_searched_and_a_second_withdrawal_er
         world.directory.begin_era();
         world.find_replacement(next, Some(Fact::Withdrawn(digest(1))));
         assert_eq!(world.published(), (1, vec![1]));
-        assert_eq!(world.first_machine().report().withheld, [1]);
+        assert_eq!(world.first_machine().report().set_aside, 1);
         assert!(world.nodes[0].disk.files.contains_key(&next));
         world.withdraw_number(1, None);
         assert!(world.nodes.iter().all(|node| node.disk.files.is_empty()));
-        assert!(world.first_machine().report().withheld.is_empty());
+        assert_eq!(world.first_machine().report().set_aside, 0);
     }
 }
 
@@ -139,7 +147,7 @@ fn a_record_that_follows_a_withdrawal_is_withdrawn_only_if_it_is_known_to_be_no_
 }
 
 #[test]
-fn peers_finish_a_replacement_by_other_files_if_its_node_dies_as_soon_as_they_have_them() {
+fn peers_leave_a_replacement_alone_whose_node_dies_before_it_has_a_number() {
     for mut world in worlds().filter(|world| world.nodes.len() == 3) {
         world.save([1]);
         world.promises[0].asked_to_withdraw.insert(digest(1));
@@ -156,25 +164,7 @@ fn peers_finish_a_replacement_by_other_files_if_its_node_dies_as_soon_as_they_ha
         world.run_until(|it| it.nodes[1..].iter().any(|it| it.disk.files.contains_key(&digest(2))));
         world.stop_node(0, false);
         world.run_for(ms(120_000));
-        assert_eq!(world.published(), (2, vec![1]));
-    }
-}
-
-#[test]
-fn the_copy_of_a_revival_stays_while_a_node_of_030_may_count_on_it() {
-    for mut world in worlds().filter(|world| world.nodes.len() == 2) {
-        world.save([1]);
-        let next = world.first_machine().recognise(digest(1), None).next;
-        world.promises[0].asked_to_withdraw.extend([digest(1), next]);
-        world.withdraw_number(1, None);
-        world.mix_releases();
-        world.send(0, Event::UploadBegan);
-        world.store_file(1, (next, of_a_replacement()), |_, _| ());
-        world.run_for(ms(60_000));
-        assert!(world.nodes[1].disk.files.contains_key(&next));
-        world.send(0, Event::UploadEnded);
-        world.run_for(ms(10_000));
-        assert!(world.nodes[1].disk.files.is_empty());
+        assert_eq!(world.published(), (1, vec![]));
     }
 }
 
@@ -243,7 +233,7 @@ fn a_withdrawn_reading_knows_of_the_revival_of_an_earlier_one() {
         world.withdraw_number(2, None);
         let next = world.first_machine().recognise(digest(1), None).next;
         let replaces = world.first_machine().revival_of(1).map(|it| it.1);
-        world.store_file(0, (next, Provenance { replaces, ..Default::default() }), |_, _| ());
+        world.store_and_commit(next, Provenance { replaces, ..Default::default() });
         world.run_for(ms(30_000));
         assert_eq!(world.published(), (3, vec![1, 2]));
         assert_eq!(world.first_machine().recognise(digest(2), None).replaced_by, Some(3));
@@ -450,7 +440,7 @@ fn the_revival_of_a_reading_that_never_took_over_withdraws_the_one_that_stayed()
         let name = world.first_machine().revival_of(3).unwrap().1;
         world.request(0, Request::MeanToReplace(next, name, None), |_, _| ());
         let revival = Provenance { replaces: Some(name), ..Default::default() };
-        world.store_file(0, (next, revival), |_, _| ());
+        world.store_and_commit(next, revival);
         world.run_for(ms(30_000));
         assert_eq!(world.published(), (4, vec![1, 2, 3]));
     }

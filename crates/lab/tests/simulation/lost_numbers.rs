@@ -37,6 +37,7 @@ fn a_refused_file_neither_gets_a_lost_number_at_a_start_nor_keeps_the_lost_file_
         assert_eq!(world.directory.present_history(0), [digest(1)]);
         world.save([2]);
         world.run_for(ms(15_000));
+        world.save([3]);
         assert_eq!(world.directory.present_history(0), [1, 2, 3].map(digest));
     }
 }

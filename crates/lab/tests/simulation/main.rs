@@ -28,6 +28,7 @@ mod rare_faults;
 mod readings;
 mod recovery;
 mod search_links;
+mod set_aside;
 mod tails;
 mod two_histories;
 mod unlisted_node;

@@ -1,6 +1,6 @@
 //! A lab's node: the real machine, a disk, and clocks of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 use directory::{DirectoryError, Era};
@@ -30,6 +30,8 @@ pub struct Running {
     /// What the policy in `access` follows from.
     pub in_force: Decisions,
     pub waiting: BTreeMap<RequestId, Waiter>,
+    /// The files for which a curator has asked this run of the node for a number.
+    pub requested: BTreeSet<library::Digest>,
     /// When each longer list of retirements came, by the node's clock.
     retirements: Vec<(Instant, usize)>,
     last_request: u64,
@@ -128,6 +130,7 @@ impl World {
             facts: node.disk.ledger.clone(),
             is_ledger_whole: node.disk.is_ledger_whole,
             files: node.disk.files.keys().copied().collect(),
+            to_adopt: node.disk.generated.clone(),
             index: snapshot.clone(),
         };
         node.running = Some(Running {
@@ -138,6 +141,7 @@ impl World {
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
             in_force: decisions,
             waiting: BTreeMap::new(),
+            requested: node.disk.generated.iter().copied().collect(),
             retirements: Vec::new(),
             last_request: 0,
             alarm: None,
@@ -168,7 +172,12 @@ impl World {
         request: Request,
         then: impl FnOnce(&mut World, Outcome) + 'static,
     ) {
-        let Some(running) = &mut self.nodes[id].running else { return };
+        let Node { running: Some(running), disk, .. } = &mut self.nodes[id] else { return };
+        match &request {
+            Request::Deposit(deposit) => running.requested.extend([deposit.digest]),
+            Request::Adopt => running.requested.extend(disk.files.keys()),
+            _ => {}
+        }
         running.last_request += 1;
         let request_id = RequestId(running.last_request);
         running.waiting.insert(request_id, Box::new(then));
@@ -224,6 +233,7 @@ impl World {
                 Some(left) if !matches!(action, Action::Compare(..)) => *left -= 1,
                 _ => {}
             }
+            self.check_numbering(id, &action);
             trace!(self, "node {id} -> {}", crate::files::abridge(&action));
             self.perform(id, action);
         }

@@ -81,17 +81,3 @@ fn a_node_that_has_missed_the_context_of_a_replacement_by_030_leaves_it_alone() 
     let kept = &world.first_machine().context_of(&next).unwrap().context;
     assert_eq!(*kept, given, "the given context is lost");
 }
-
-/// G38, which is open. A change of the lab's machine may take this schedule elsewhere.
-#[test]
-#[should_panic(expected = "a deposit is retired that nobody removed")]
-fn a_replacement_outlasts_a_damaged_ledger_and_a_restored_directory() {
-    crate::run_with(52_030_660, World::plan_corrections);
-}
-
-/// G39, which is open. Likewise.
-#[test]
-#[should_panic(expected = "the reading that has a receipt is lost")]
-fn a_reading_with_a_receipt_outlasts_lost_disks_and_a_settlement() {
-    crate::run_with(52_027_128, World::plan_witnesses);
-}

@@ -105,7 +105,7 @@ impl World {
             let is_whole = machine.records().map(|record| &record.digest).eq(history);
             require(is_whole && status.through == page.count, "a node is behind")?;
             require(status.health == Health::Sound && status.is_open, "a node is unwell")?;
-            require(machine.report().uncommitted == 0, "a deposit is unsettled")?;
+            require(machine.report().unsettled == 0, "a deposit is unsettled")?;
             require(waiting.is_empty(), "a request has no answer")?;
         }
         self.fault_in_lines(lab, &page).map_or(Ok(()), Err)?;

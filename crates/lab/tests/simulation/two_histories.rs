@@ -295,11 +295,8 @@ fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
             // The restored directory must not descend from the era of the old record.
             world.directory.begin_era();
             world.run_for(ms(5000));
-            // The other two save a file, which they will record at their next start.
-            world.stop_node(0, false);
-            world.directory.is_up = false;
-            world.deposit(1, digest(2));
-            world.run_for(ms(2000));
+            // The other two have a file, which they will record at their next start.
+            (1..3).for_each(|node| world.nodes[node].disk.generate(digest(2)));
             (0..3).for_each(|node| world.stop_node(node, false));
             world.change_lab(0, None, LabChange::Record(files::describe(digest(1)))).unwrap();
             world.directory.begin_era();
@@ -319,8 +316,8 @@ fn an_old_page_of_the_directory_disputes_no_newer_record_of_a_peer() {
 }
 
 impl World {
-    /// File 1 gets the first number, and only the first node is told. The other two will record file 2
-    /// first, once they can.
+    /// File 1 gets the first number, and only the first node is told. The other two have file 2,
+    /// for which the curator will ask again.
     fn record_at_the_first_node_alone(&mut self) {
         let cut = [1, 2].map(|node| ((Host::Node(node), Host::Directory), self.now + ms(2000)));
         self.cuts.extend(cut);
@@ -410,6 +407,8 @@ fn an_emptied_node_and_a_stale_one_do_not_outvote_a_receipt() {
 fn two_numbers_that_were_never_published_need_no_operator() {
     for mut world in labs_of_three() {
         world.lose_the_first_nodes_record();
+        world.run_for(ms(12_000));
+        world.deposit(1, digest(2));
         world.run_until(|world| !world.directory.present_history(0).is_empty());
         (1..3).for_each(|node| world.stop_node(node, false));
         world.directory.begin_era();

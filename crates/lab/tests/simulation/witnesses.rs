@@ -6,13 +6,17 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use directory::{Command, Comparison, Delta, Loss, LossMark, Losses, Witness, extend_running_hash};
+use directory::{
+    Command, Comparison, Delta, DirectoryError, Era, Loss, LossMark, Losses, Sighting, Witness,
+    extend_running_hash,
+};
 use rand::Rng;
 use search::{Answer, Member, Reason};
 use spectra::{History, LabId};
+use spectramesh_lab::machine::{Event, Request};
 
 use crate::checker::{Sent, covered_in};
-use crate::world::{Host, World, ms, trace};
+use crate::world::{Host, NodeId, World, ms, trace};
 
 struct Shown {
     gateway: usize,
@@ -28,11 +32,15 @@ pub struct Witnesses {
     shown: BTreeMap<LabId, Vec<Shown>>,
 }
 
+/// A directory keeps no loss until it has one.
+fn give_seal_key(state: &mut directory::State) {
+    state.apply(Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap())).unwrap();
+}
+
 impl World {
     pub fn start_witnesses(&mut self) {
-        // A directory keeps no loss until it has a key.
         for state in self.directory.backups.iter_mut().chain([&mut self.directory.state]) {
-            state.apply(Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap())).unwrap();
+            give_seal_key(state);
         }
         for id in 0..self.gateways.len() {
             self.witnesses.all.push(Witness::default());
@@ -89,7 +97,7 @@ impl World {
             let sent = asked.clone();
             self.call_directory(
                 Host::Gateway(id),
-                move |world| Ok(world.judge(&sent)),
+                move |world| Ok(world.judge(&sent, false)),
                 move |world, reply| {
                     reply
                         .iter()
@@ -99,11 +107,31 @@ impl World {
         }
     }
 
-    fn judge(&mut self, asked: &[(Loss, LossMark)]) -> Vec<(Loss, LossMark)> {
+    pub fn record_losses(&mut self, id: NodeId, era: Option<Era>, seen: Vec<Sighting>) {
+        let (lab, era) = (LabId(self.nodes[id].lab as u32), era.unwrap_or_default());
+        let asked = seen.into_iter().map(|what| (Loss { lab, era, what }, LossMark::Suspected));
+        let asked = Vec::from_iter(asked);
+        let serve = move |world: &mut World| {
+            give_seal_key(&mut world.directory.state);
+            let reply = world.judge(&asked, true);
+            let is_judged = reply.iter().all(|(_, mark)| *mark != LossMark::Suspected);
+            let unjudged = DirectoryError::Unavailable("it cannot compare yet".into());
+            is_judged.then(|| Losses::from_iter(reply)).ok_or(unjudged)
+        };
+        self.call_directory(Host::Node(id), serve, move |world, losses| {
+            let outcome = losses.map(|losses| world.send(id, Event::Losses(losses)));
+            world.send(id, Event::LossesRecorded(outcome));
+        });
+    }
+
+    fn judge(&mut self, asked: &[(Loss, LossMark)], are_own: bool) -> Vec<(Loss, LossMark)> {
         let (state, mut reply) = (&mut self.directory.state, Vec::new());
         for &(loss, mark) in asked {
-            if let Ok(Comparison::Known { has_lost }) = state.compare_sighting(loss.lab, loss.what)
-            {
+            let comparison = match are_own && state.takes_word_for(loss) {
+                true => Ok(Comparison::Known { has_lost: true }),
+                false => state.compare_sighting(loss.lab, loss.what),
+            };
+            if let Ok(Comparison::Known { has_lost }) = comparison {
                 state
                     .apply(Command::RevokeAgain(state.verdict_on((loss, mark), has_lost)))
                     .unwrap();
@@ -121,7 +149,7 @@ impl World {
         if self.directory.is_up && !records.is_empty() {
             trace!(self, "operator: accepts {records:?}");
             let has_lost_deposits =
-                losses.open().any(|it| matches!(it.what, directory::Sighting::Deposits(_)));
+                losses.open().any(|it| matches!(it.what, Sighting::Deposits(_)));
             assert!(
                 self.promises[lab].has_lost_a_disk || !has_lost_deposits,
                 "an ordinary restore loses a deposit"
@@ -132,6 +160,12 @@ impl World {
             });
             self.directory.state.apply(Command::RevokeAgain(records)).unwrap();
             self.release_witnesses(lab);
+            if has_lost_deposits && self.random.random() {
+                let node = self.labs[lab][0];
+                self.at_node(node, move |world, node| {
+                    world.request(node, Request::Adopt, |_, _| ())
+                });
+            }
         }
     }
 

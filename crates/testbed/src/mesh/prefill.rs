@@ -90,7 +90,7 @@ pub(super) fn prefill(
         let _locks = node::lock_data_dir(&data).map_err(LaunchError::DataDir)?;
         empty(&data)?;
         let library = Library::open(&data)?;
-        fill(&library, plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
+        fill((&library, &data), plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
         write_back(&data).map_err(LaunchError::at(&data))?;
         mark_filled(&folder.node(&node.name))
     })
@@ -132,7 +132,14 @@ pub fn prefill_own_lab(
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(NICENESS);
         // One more than the cores, since each now and then waits for the disk.
-        fill(&library, options.seed, &lab_name, &collection, cores() + 1, &AtomicBool::new(false))
+        fill(
+            (&library, &config.data_dir),
+            options.seed,
+            &lab_name,
+            &collection,
+            cores() + 1,
+            &AtomicBool::new(false),
+        )
     };
     std::thread::scope(|scope| scope.spawn(work).join().expect("filling does not panic"))?;
     mark_filled(node_folder)?;
@@ -143,7 +150,7 @@ pub fn prefill_own_lab(
 }
 
 fn fill(
-    library: &Library,
+    (library, data_dir): (&Library, &Path),
     seed: u64,
     lab_name: &str,
     collection: &Collection,
@@ -151,6 +158,8 @@ fn fill(
     abandoned: &AtomicBool,
 ) -> Result<(), LaunchError> {
     let deposits = generated(seed, lab_name, collection);
+    node::order_adoption(data_dir, deposits.iter().map(|one| one.digest))
+        .map_err(LaunchError::at(data_dir))?;
     let contents: Vec<_> = deposits.iter().map(|one| collection.deposit(one.number)).collect();
     library.prefill(&deposits, threads, |number| match abandoned.load(Ordering::Relaxed) {
         true => Err(LaunchError::NotReady("the launch was abandoned".to_owned())),

@@ -56,6 +56,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
              --replace` makes a deposit again if its files are now read otherwise."
         );
     }
+    for file in &list.set_aside {
+        println!("Set aside: {}  {}", printable(&file.digest), printable(&file.name));
+    }
+    if !list.set_aside.is_empty() {
+        println!(
+            "These files have no number, and are not searched. Send each again, or run `spectramesh \
+             lab settle --adopt` if all are this lab's and wanted."
+        );
+    }
     if list.unchecked > 0 {
         println!("{} are still to be checked for corruption; ask again later.", list.unchecked);
     }

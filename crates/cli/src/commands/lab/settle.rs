@@ -7,14 +7,17 @@ use crate::depositor::LabChoice;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number that is in dispute.
-    #[arg(required_unless_present = "accept_loss")]
+    #[arg(required_unless_present_any = ["accept_loss", "adopt"])]
     deposit: Option<u32>,
     /// The whole digest of the file that keeps the number, as its receipt has it.
-    #[arg(long, value_name = "DIGEST", value_parser = digest, required_unless_present = "accept_loss")]
+    #[arg(long, value_name = "DIGEST", value_parser = digest, required_unless_present_any = ["accept_loss", "adopt"])]
     keep: Option<String>,
     /// Go on without the deposits and withdrawals that the lab has lost in a restore.
     #[arg(long, conflicts_with_all = ["deposit", "keep"])]
     accept_loss: bool,
+    /// Give numbers to the files that `lab deposits` lists as set aside.
+    #[arg(long, conflicts_with_all = ["deposit", "keep"])]
+    adopt: bool,
     #[command(flatten)]
     lab: LabChoice,
 }
@@ -24,11 +27,18 @@ fn digest(text: &str) -> Result<String, &'static str> {
     is_digest.then(|| text.to_owned()).ok_or("give all 64 digits of the digest")
 }
 
-pub fn run(Arguments { deposit, keep, lab, .. }: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { deposit, keep, accept_loss, adopt, lab } = arguments;
     let (runtime, lab) = lab.connect()?;
     let Some((deposit, keep)) = deposit.zip(keep) else {
-        let api::AcceptedLoss { lab, lost } = runtime.block_on(lab.accept_loss())?;
-        println!("{}", after_accepting(&lab, lost));
+        // The order comes first, so that no new deposit gets ahead of the files.
+        let mut adoption = adopt.then(|| runtime.block_on(lab.adopt()));
+        if accept_loss {
+            let api::AcceptedLoss { lab: name, lost } = runtime.block_on(lab.accept_loss())?;
+            println!("{}", after_accepting(&name, lost));
+            adoption = adoption.map(|first| first.or_else(|_| runtime.block_on(lab.adopt())));
+        }
+        adoption.transpose()?.into_iter().for_each(print_adoption);
         return Ok(ExitCode::SUCCESS);
     };
     let settled = runtime.block_on(lab.settle(deposit, &keep))?;
@@ -38,6 +48,16 @@ pub fn run(Arguments { deposit, keep, lab, .. }: Arguments) -> anyhow::Result<Ex
          must be deposited again."
     );
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_adoption(api::AdoptedFiles { lab, left, .. }: api::AdoptedFiles) {
+    match left {
+        0 => println!("No file is set aside any more at this node of {lab}."),
+        _ => println!(
+            "{left} files stay set aside, since they may replace no deposit of {lab} any more."
+        ),
+    }
+    println!("`spectramesh lab deposits` shows the numbers.");
 }
 
 pub fn after_accepting(lab: &str, lost: Option<String>) -> String {

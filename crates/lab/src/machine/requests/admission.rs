@@ -40,7 +40,7 @@ impl Admission {
         if !is_open {
             return turn.has_reached(self.deadline).then_some(Err(Refusal::NotReconciled));
         }
-        if inventory.backlog() >= MAX_UNCOMMITTED {
+        if inventory.unnumbered.backlog() >= MAX_UNCOMMITTED {
             return Some(Err(Refusal::Backlog));
         }
         let ask = || (peers.ask_all(), turn.after(ANSWER_TIMEOUT));

@@ -8,8 +8,8 @@
 //! 5. That is [confirmed](super::confirmation). A replacement is confirmed again once the directory
 //!    has retired what it replaces, since a peer [vouches](crate::machine::lease) by numbers.
 //!
-//! Every step may be repeated. A deposit that stops before step 3 is *uncommitted*: its record may
-//! exist or still be on its way, so the file is never deleted, and the node settles it later.
+//! Every step may be repeated. A deposit that stops before step 3 keeps its file, since its record
+//! may exist or still be on its way. Otherwise it is [set aside](crate::machine::unnumbered).
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -103,7 +103,7 @@ fn refuse_late(
         Fate::Withheld => Refusal::Withheld,
         Fate::Discarded => Refusal::LineClosed,
     };
-    inventory.leave_to_settler(deposit.digest, turn);
+    inventory.unnumbered.give_up(deposit.digest, turn);
     // Its record may be on its way.
     services.reconciler.expect_late_commit(turn);
     Err(refusal)
@@ -162,6 +162,7 @@ impl Commit {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Option<Result<u32, Refusal>> {
+        services.inventory.unnumbered.await_request(self.deposit.digest, turn);
         self.try_step(services, turn).transpose()
     }
 

@@ -2,6 +2,7 @@
 //! event until it has an answer.
 
 pub mod admission;
+mod adoption;
 mod catch_up;
 mod closing;
 pub mod commit;
@@ -16,6 +17,7 @@ mod removal;
 mod settlement;
 
 use self::admission::Admission;
+use self::adoption::Adoption;
 use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
@@ -35,6 +37,7 @@ use super::turn::Turn;
 
 enum Progress {
     Admission(Admission),
+    Adoption(Adoption),
     Marking(Ticket),
     Refused(Refusal),
     PeerUploads(PeerUploads),
@@ -68,6 +71,7 @@ impl Requests {
     ) {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
+            Request::Adopt => Progress::Adoption(Adoption::Admitting(Admission::begin(turn))),
             Request::MeanToReplace(digest, replaces, seen) => {
                 let lines = services.inventory.lines();
                 let kept = lines.kept_unseen(digest, replaces, seen);
@@ -135,6 +139,7 @@ impl Requests {
             let done = |outcome: Result<(), _>| outcome.map(|()| Response::Done);
             let outcome = match progress {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
+                Progress::Adoption(adoption) => adoption.step(is_open, services, turn),
                 Progress::Marking(saved) => (services.saver.outcome(*saved))
                     .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
                 Progress::Refused(refusal) => Some(Err(refusal.clone())),

@@ -1,0 +1,51 @@
+//! A curator has the files numbered that are [set aside](crate::machine::unnumbered) at this node.
+//! The order stands until the node stops, even if the request fails.
+
+use library::Digest;
+
+use super::admission::Admission;
+use crate::machine::protocol::Response;
+use crate::machine::refusal::Refusal;
+use crate::machine::services::Services;
+use crate::machine::turn::Turn;
+
+pub enum Adoption {
+    Admitting(Admission),
+    /// With the count of failures that came before.
+    Numbering(Vec<Digest>, u64),
+}
+
+impl Adoption {
+    pub fn step(
+        &mut self,
+        is_open: bool,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<Response, Refusal>> {
+        if let Adoption::Admitting(admission) = self {
+            if let Err(refusal) = admission.step(is_open, services, turn)? {
+                return Some(Err(refusal));
+            }
+            let unnumbered = &mut services.inventory.unnumbered;
+            let files =
+                Vec::from_iter(unnumbered.set_aside().union(unnumbered.to_adopt()).copied());
+            files.iter().for_each(|digest| unnumbered.order_adoption(*digest));
+            *self = Adoption::Numbering(files, unnumbered.failures());
+            turn.wake_at = Some(turn.now.monotonic);
+        }
+        let Adoption::Numbering(files, failures) = self else { return None };
+        let (ledger, unnumbered) = (services.inventory.ledger(), &services.inventory.unnumbered);
+        if ledger.has_left() || !services.reconciler.is_reconciled() {
+            return Some(Err(if ledger.has_left() {
+                Refusal::Left
+            } else {
+                Refusal::NotReconciled
+            }));
+        }
+        if !unnumbered.to_adopt().is_empty() {
+            let failure = unnumbered.failure.clone().filter(|(_, count)| count > failures);
+            return failure.map(|(refusal, _)| Err(refusal));
+        }
+        Some(Ok(Response::Adopted(files.iter().filter_map(|it| ledger.number_of(it)).collect())))
+    }
+}

@@ -1,0 +1,89 @@
+//! Looks after the files that are [set aside](super::unnumbered). One whose number a ledger has
+//! given up may have a receipt, and is adopted. One of a withdrawn run is erased.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use library::Digest;
+use spectra::Provenance;
+
+use super::discarder::Discarder;
+use super::inventory::Inventory;
+use super::line_marks::{Topic, note_of};
+use super::lines::Fate;
+use super::protocol::{Action, DescribeReason, FileDescription};
+use super::services::Services;
+use super::turn::{RETRY, Turn};
+
+#[derive(Default)]
+pub struct SetAsideReview {
+    pub discarder: Discarder,
+    /// Of the files that have been described.
+    readings: BTreeMap<Digest, Provenance>,
+    is_describing: bool,
+    pause_until: Option<Instant>,
+    /// The counts of arrivals, withdrawals and published deposits at the latest whole review.
+    reviewed: Option<(u64, usize, u32)>,
+}
+
+impl SetAsideReview {
+    pub fn step(&mut self, services: &mut Services, turn: &mut Turn) {
+        if self.is_describing || !self.discarder.step(services, turn) {
+            return;
+        }
+        let has_loss = services.reconciler.losses.open().next().is_some();
+        let inventory = &mut services.inventory;
+        let (ledger, set_aside) = (inventory.ledger(), inventory.unnumbered.set_aside());
+        let now = (inventory.unnumbered.arrivals, ledger.withdrawn().len(), ledger.published());
+        if self.reviewed == Some(now) || self.pause_until.is_some_and(|it| !turn.has_reached(it)) {
+            return;
+        }
+        self.readings.retain(|digest, _| set_aside.contains(digest));
+        let unknown = set_aside.iter().filter(|it| !self.readings.contains_key(*it));
+        let unknown = Vec::from_iter(unknown.copied());
+        self.reviewed = Some(now).filter(|_| unknown.is_empty());
+        for (&digest, &provenance) in &self.readings {
+            let fate = inventory.lines().fate(digest, provenance.replaces);
+            let is_displaced = inventory.ledger().has_note(Topic::Displaced, note_of(&digest));
+            if fate == Fate::Numbered && is_displaced {
+                inventory.unnumbered.order_adoption(digest);
+                turn.wake_at = Some(turn.now.monotonic);
+            } else if fate == Fate::Discarded
+                || !has_loss && is_of_withdrawn_file(provenance, inventory)
+            {
+                self.discarder.add(digest);
+                self.reviewed = None;
+            }
+        }
+        if self.discarder.step(services, turn) && !unknown.is_empty() {
+            self.is_describing = true;
+            turn.act(Action::Describe(DescribeReason::SetAside, unknown));
+        }
+    }
+
+    /// The file may come back as another reading.
+    pub fn on_gone(&mut self, digest: &Digest) {
+        self.readings.remove(digest);
+    }
+
+    pub fn on_described(&mut self, files: Vec<FileDescription>, turn: &Turn) {
+        assert!(std::mem::take(&mut self.is_describing), "only what was asked for is described");
+        // A file that cannot be read must not be tried without a pause.
+        self.pause_until = files.is_empty().then(|| turn.after(RETRY));
+        let deposits = files.into_iter().map(|file| file.deposit);
+        self.readings.extend(deposits.map(|it| (it.digest, it.reading.provenance)));
+    }
+}
+
+/// Whether it was converted from the same file as a withdrawn deposit that nothing has replaced.
+fn is_of_withdrawn_file(own: Provenance, inventory: &Inventory) -> bool {
+    let ledger = inventory.ledger();
+    let mut retired = ledger.retired().iter().filter_map(|&number| ledger.record(number));
+    own.replaces.is_none()
+        && own.converted.is_some()
+        && retired.any(|it| {
+            (own.has_origin_of(&it.reading.provenance) || own.was_converted_from(&it.digest))
+                && ledger.is_withdrawn(&it.digest)
+                && inventory.lines().searched_instead_of(it.digest).next().is_none()
+        })
+}

@@ -1,0 +1,112 @@
+//! The files of the log that have no number and are not withdrawn.
+//!
+//! **Only a request numbers a file.** One that merely lies in the log may be another lab's, or have
+//! a receipt whose number is lost, or be an upload that was refused. So it is *set aside*: it is
+//! neither searched nor numbered until it is sent again, or there is an order to adopt it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use library::Digest;
+
+use super::protocol::Action;
+use super::refusal::Refusal;
+use super::turn::Turn;
+
+/// A record whose reply never came may commit for up to so long afterwards.
+pub const LATE_COMMITS_END: Duration = Duration::from_secs(15);
+
+/// Each file is in one of the three lists.
+#[derive(Default)]
+pub struct Unnumbered {
+    /// Until this time a request may still number it, on whichever node. Its segment waits in memory.
+    awaited: BTreeMap<Digest, Instant>,
+    set_aside: BTreeSet<Digest>,
+    /// The [adopter](super::adopter) numbers these.
+    to_adopt: BTreeSet<Digest>,
+    /// Counts the files that have been set aside.
+    pub arrivals: u64,
+    /// Why adopting has last failed, and how often it has.
+    pub failure: Option<(Refusal, u64)>,
+}
+
+impl Unnumbered {
+    pub fn set_aside(&self) -> &BTreeSet<Digest> {
+        &self.set_aside
+    }
+
+    pub fn to_adopt(&self) -> &BTreeSet<Digest> {
+        &self.to_adopt
+    }
+
+    /// Those that may get a number without a further request.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Digest> {
+        self.awaited.keys().chain(&self.to_adopt)
+    }
+
+    pub fn unsettled_count(&self) -> usize {
+        self.awaited.len() + self.to_adopt.len()
+    }
+
+    /// How many may have a segment that waits in memory.
+    pub fn backlog(&self) -> usize {
+        self.awaited.len()
+    }
+
+    pub fn contains(&self, digest: &Digest) -> bool {
+        self.awaited.contains_key(digest)
+            || self.set_aside.contains(digest)
+            || self.to_adopt.contains(digest)
+    }
+
+    pub fn add(&mut self, digest: Digest) {
+        if !self.contains(&digest) {
+            self.set_aside.insert(digest);
+            self.arrivals += 1;
+        }
+    }
+
+    /// Says whether it was there.
+    pub fn remove(&mut self, digest: &Digest) -> bool {
+        self.awaited.remove(digest).is_some()
+            || self.set_aside.remove(digest)
+            || self.to_adopt.remove(digest)
+    }
+
+    /// A request is at work on this file.
+    pub fn await_request(&mut self, digest: Digest, turn: &Turn) {
+        if self.set_aside.remove(&digest) || self.awaited.contains_key(&digest) {
+            self.awaited.insert(digest, turn.after(LATE_COMMITS_END));
+        }
+    }
+
+    pub fn order_adoption(&mut self, digest: Digest) {
+        self.to_adopt.extend(self.set_aside.take(&digest));
+    }
+
+    /// No request will number this file.
+    pub fn give_up(&mut self, digest: Digest, turn: &mut Turn) {
+        if self.remove(&digest) {
+            self.add(digest);
+            turn.act(Action::Unstage(digest));
+            turn.wake_at = Some(turn.now.monotonic);
+        }
+    }
+
+    /// To be called after the requests have taken their steps.
+    pub fn step(&mut self, turn: &mut Turn) {
+        let overdue = self.awaited.iter().filter(|(_, until)| turn.has_reached(**until));
+        for digest in Vec::from_iter(overdue.map(|(digest, _)| *digest)) {
+            tracing::info!(digest = library::hex(&digest), "set aside a file that got no number");
+            self.give_up(digest, turn);
+        }
+    }
+
+    pub fn note_failure(&mut self, refusal: Refusal) {
+        self.failure = Some((refusal, self.failures() + 1));
+    }
+
+    pub fn failures(&self) -> u64 {
+        self.failure.as_ref().map_or(0, |(_, count)| *count)
+    }
+}
