@@ -1,6 +1,7 @@
 """ACCESS-6, access.md: from level 16, "A node that starts without a change that was once saved answers nobody."
 
-The scene of S43, but the directory's backup is of level 15. The mesh is stopped and upgraded, which raises the level, and a lab of two confirms a block. The directory and one node go back.
+The scene of S43, but the directory's backup is of level 15. The mesh is stopped and upgraded, which raises the level, and a lab of two confirms a
+block. The directory and one node go back.
 That node cannot reach its peer, which is back 5 s later, as are the gateways and aggregators. With `control` the level is raised before the backup."""
 import os
 import shutil

@@ -1,6 +1,7 @@
 """ACCESS-6, GEN-2. "From level 16 ... a node that starts without a change that was once saved answers nobody."
 
-A lab blocks ada at level 15. The mesh is stopped and upgraded, which raises the level, and all stay connected for 20 s. The lab's machine is then restored. Ada must get no hit.
+A lab blocks ada at level 15. The mesh is stopped and upgraded, which raises the level, and all stay connected for 20 s. The lab's machine is then
+restored. Ada must get no hit.
 With `control` they stay connected for 65 s."""
 import os
 import shutil

@@ -1,6 +1,7 @@
 """directory.md: if "a minority restarts, on any disks", that "needs nothing from you". V2 claims that replicas which agree are not put in doubt by a newcomer.
 
-Under 0.3.0 all replicas skip one withdrawal alike, and agree. The mesh is stopped and upgraded, and a follower starts the new release on an empty disk, as on a new machine.
+Under 0.3.0 all replicas skip one withdrawal alike, and agree. The mesh is stopped and upgraded, and a follower starts the new release on an empty
+disk, as on a new machine.
 With the argument `snapshot` all are upgraded in place, and one follower then restarts with a damaged snapshot. With `control` no disk is touched.
 All replicas must be well in the end, and a deposit must be saved."""
 import os

@@ -1,7 +1,8 @@
 """BRIEF-2: a covered lab includes its deposits.
 
 A follower of 0.3.0 has skipped one withdrawal, and no answer has been wrong yet. When the leader is stopped,
-that follower leads, and another lab deposits while the gateways are paused. The upgrade of the stopped mesh replays the follower's log rightly, so no replica is in doubt.
+that follower leads, and another lab deposits while the gateways are paused. The upgrade of the stopped mesh replays the follower's log rightly, so no
+replica is in doubt.
 Once every node is upgraded, either every gateway finds the deposit, or the operator is told to heal the mesh.
 With the argument `control` the follower misses nothing."""
 import json
