@@ -9,6 +9,8 @@ import random
 from collections import namedtuple
 from functools import lru_cache
 
+from ..harness.run_peaks import run_peaks
+
 Spectrum = namedtuple("Spectrum", "precursor_mz charge peaks")
 Entry = namedtuple("Entry", "spectrum spelling peptide")
 
@@ -119,13 +121,13 @@ def entries(name):
 
 
 def deposit_bytes(name):
-    lines = []
+    lines, own_peaks = [], run_peaks(name).splitlines()
     for index, entry in enumerate(entries(name)):
         lines += ["BEGIN IONS", f"TITLE={name}.{index}"]
         if entry:
             precursor_mz, charge, peaks = entry.spectrum
             lines += [f"PEPMASS={precursor_mz!r}", f"CHARGE={charge}+", f"SEQ={entry.spelling}"]
-            lines += [f"{mz!r} {height!r}" for mz, height in peaks]
+            lines += [f"{mz!r} {height!r}" for mz, height in peaks] + own_peaks
         else:
             lines += ["CHARGE=2+", "SEQ=FAVLTYK", "200.1 5"]
         lines.append("END IONS")

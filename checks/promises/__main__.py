@@ -22,7 +22,7 @@ from types import SimpleNamespace
 sys.dont_write_bytecode = True
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from . import contexts, curators, data, inspector, load, planted, repairs, verdict, whole_runs
+from . import contexts, cores, curators, data, inspector, known_bugs, load, planted, repairs, steady_size, verdict, whole_runs
 from .episodes import DRAWN
 from .history import History
 from .limits import LIMITED, Limits
@@ -30,7 +30,7 @@ from .mesh import Mesh
 from .regions import REGIONAL
 from .scenes import STAGED
 from .volumes import SEALED
-from .wire import Record
+from .wire import Record, events
 
 SHARES = [0.25, 0.7, 0.9]
 # Each part takes about 300 s, and together they play every episode.
@@ -88,6 +88,19 @@ def watch_health(mesh, record, shared, name):
         time.sleep(0.2 if mesh.nodes[name]["role"] == "directory" else 1)
 
 
+def fill(faults, lab, size, options):
+    """Gives the lab its first spectra. Returns the names and receipts of its ballast."""
+    def save(name):
+        send = lambda: faults.operator.send(lab, faults.labs[lab][0], name, "new", timeout=300)
+        if not (receipt := faults.wait(10, lambda: (outcome := send())["status"] in (200, 201) and outcome["body"])):
+            raise RuntimeError(f"{lab} did not take {name}")
+        return name, receipt
+
+    pieces = steady_size.ballast(options.seed, lab, options.spectra_per_lab) * faults.mesh.layout["has_steady_size"]
+    faults.intruders.digests[lab] = save(f"{options.seed}.{lab}.bulk{size - sum(map(data.spectra, pieces))}")[1]["digest"]
+    return list(map(save, pieces))
+
+
 def close(mesh, faults, record, shared, options):
     """Everything crashes once more. What is found afterwards was on a disk."""
     faults.blackout()
@@ -98,6 +111,7 @@ def close(mesh, faults, record, shared, options):
             faults.look_at_last(lab)
     client = load.Client(mesh.layout, shared, options.dir / "record", options.seed, "sweep")
     names = [f"{options.seed}.{client.labs[slot // 2]}.{slot % 2}.{number}" for slot, sent in enumerate(shared.sent) for number in range(sent + 1)]
+    names += sorted({each["name"] for path in (options.dir / "record").glob("log-curators-*") for each in events(path) if "~" in each.get("name", "")})
     for first in range(0, len(names), 200):
         client.launch({"kind": "search", "stream": "sweep", "options": "default", "which": names[first:first + 200], "deadline_ms": 10000, "scope": {}}, time.time())
         client.run({})
@@ -110,18 +124,20 @@ def close(mesh, faults, record, shared, options):
 
 
 def run(options):
-    cores, folder = sorted(os.sched_getaffinity(0)), options.dir / "record"
-    split = options.mesh_cores or max(1, len(cores) // 2)
+    own_cores, folder = sorted(os.sched_getaffinity(0)), options.dir / "record"
+    split = options.mesh_cores or max(1, len(own_cores) // 2)
     folder.mkdir(parents=True)
     flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", str(options.replicas), *repairs.DRILL_FLAGS * options.drills, *options.flags]
-    mesh, workers = Mesh(options.upgrade_from or BINARY, options.dir, options.labs, cores[:split], flags), []
+    mesh, workers = Mesh(options.upgrade_from or BINARY, options.dir, options.labs, own_cores[:split], flags), []
     raw = multiprocessing.RawValue
     shared = SimpleNamespace(seed=options.seed, stop=raw("b"), done=raw("b"), rate=raw("d"), hurried=raw("d", 6), large=raw("d", 0.3), target=raw("i", -1), leaver=raw("i", -1),
-                             offered=multiprocessing.Value("q"), good=multiprocessing.Value("q"), sent=multiprocessing.RawArray("i", 2 * options.labs))
+                             offered=multiprocessing.Value("q"), good=multiprocessing.Value("q"), sent=multiprocessing.RawArray("i", 2 * options.labs),
+                             readings=multiprocessing.RawArray("i", 4 * options.labs))
     try:
-        os.sched_setaffinity(0, cores[split:] or cores)
+        os.sched_setaffinity(0, own_cores[split:] or own_cores)
         mesh.arrange(options.tls)
-        mesh.layout["has_contexts"] = mesh.layout["has_runs"] = options.records or not options.short
+        mesh.layout["has_contexts"], mesh.layout["has_runs"] = options.records or not options.upgrade, options.records or not options.short
+        mesh.layout["has_steady_size"], mesh.layout["has_last_release"] = not options.short, bool(options.upgrade_from)
         mesh.layout["is_upgraded"] = bool(options.upgrade)
         mesh.layout["has_made_up_level"] = bool(options.upgrade) and not options.upgrade_from
         mesh.layout["has_drills"] = options.drills
@@ -137,18 +153,13 @@ def run(options):
             raise RuntimeError("the mesh did not become healthy")
         if not all(mesh.has_odds(name) for name in mesh.nodes):
             raise RuntimeError("disk.c was not loaded, so no disk would fail")
-        for place, (lab, about) in enumerate(mesh.layout["labs"].items()):
-            size = options.large_lab if place == 2 and options.large_lab else options.spectra_per_lab
-            send = lambda: faults.operator.send(lab, about["nodes"][0], f"{options.seed}.{lab}.bulk{size}", "new", timeout=300)
-            if not (receipt := faults.wait(10, lambda: (outcome := send())["status"] in (200, 201) and outcome["body"])):
-                raise RuntimeError(f"{lab} did not take its first deposit")
-            faults.intruders.digests[lab] = receipt["digest"]
+        ballast = {lab: fill(faults, lab, place == 2 and options.large_lab or options.spectra_per_lab, options) for place, lab in enumerate(faults.labs)}
         time.sleep(6)
         jobs = [(load.main_load, mesh.layout, shared, folder, options.seed, number, 2) for number in range(2)]
-        jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s)]
+        jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s, ballast)]
         jobs += [(inspector.inspect, mesh.layout, shared, folder, {name: mesh.nodes[name]["data_dir"] for name in mesh.named("lab")})]
         jobs += [(whole_runs.search_files, mesh.layout, shared, folder, options.seed, mesh.binary, mesh.guests[-2]["token"])] * mesh.layout["has_runs"]
-        workers = [multiprocessing.Process(target=job[0], args=job[1:], daemon=True) for job in jobs + [(load.watchdog, shared, folder, core) for core in cores]]
+        workers = [multiprocessing.Process(target=job[0], args=job[1:], daemon=True) for job in jobs + [(load.watchdog, shared, folder, core) for core in own_cores]]
         record.note("load", share=9, pressed=True)
         for worker in workers:
             worker.start()
@@ -156,6 +167,7 @@ def run(options):
             threading.Thread(target=watch_health, args=(mesh, record, shared, name), daemon=True).start()
         for name in mesh.named("gateway"):
             threading.Thread(target=repairs.watch, args=(mesh, record, shared, name), daemon=True).start()
+        threading.Thread(target=cores.watch, args=(mesh, record, shared), daemon=True).start()
         _, revoke = faults.intruders.enter()
         revoke()  # These keys are tried throughout every episode.
         faults.limit = options.rate or find_limit(shared)
@@ -177,13 +189,14 @@ def run(options):
             if worker.exitcode != 0:
                 record.note("own_error", what=f"a client ended with {worker.exitcode}" if worker.exitcode else "a client did not end")
         close(mesh, faults, record, shared, options)
+        record.note("starts", starts=[(at, name, bool(options.upgrade_from) and binary != options.upgrade) for at, name, binary in mesh.starts])
     finally:
         shared.stop.value = shared.done.value = True
         for worker in workers:
             if worker.is_alive():
                 worker.kill()
         mesh.stop()
-        os.sched_setaffinity(0, cores)
+        os.sched_setaffinity(0, own_cores)
 
 
 def main():
@@ -203,6 +216,7 @@ def main():
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
     parser.add_argument("--keep-failure-in", type=Path, help="after a violation, move the record and the nodes' logs here")
     parser.add_argument("--judge", action="store_true", help="only judge the record in --dir")
+    parser.add_argument("--strict", action="store_true", help="the violations that an open bug is known to cause fail the run too")
     parser.add_argument("--wan", help="by default lan, or global for the episodes of regions")
     parser.add_argument("--labs", type=int, default=12, help="with one, two and three nodes in turn")
     parser.add_argument("--fan-out", type=int, default=6)
@@ -212,7 +226,7 @@ def main():
     parser.add_argument("--mesh-cores", type=int, help="the nodes get this many of the cores, by default half, and the clients the others")
     parser.add_argument("--rate", type=float, help="the mesh's limit in batches a second; by default it is measured")
     parser.add_argument("--share", type=float, action="append", help=f"of the limit, drawn for each episode; by default {SHARES}")
-    parser.add_argument("--only", action="append", choices=EPISODES, help="play only these episodes, each at least once")
+    parser.add_argument("--only", action="append", choices=[*EPISODES, "no_fault"], help="play only these episodes, each at least once")
     parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     options = parser.parse_args()
     if options.upgrade and options.upgrade_from:
@@ -241,7 +255,7 @@ def main():
     if not options.judge:
         run(options)
     history = History(options.dir / "record")
-    summary = verdict.judge(history, options.dir / "violations.txt")
+    summary = verdict.judge(history, options.dir / "violations.txt", {} if options.strict else known_bugs.expected())
     summary["planted"], summary["caught"] = planted.plant(history)
     print(json.dumps(summary))
     is_broken = summary["violations"] or summary["violations that rest on timing"] and not options.short

@@ -1,13 +1,14 @@
 """The rules for searches and look-ups."""
 from bisect import bisect_left, bisect_right
 
-from . import contexts, data, sequences, upgrade_rules
-from .history import FRESH, NEVER, RECOVERY, VIEW
+from . import contexts, data, replacement_rules, sequences, upgrade_rules
 from .lab_rules import is_problem
+from .spans import FRESH, NEVER, RECOVERY, VIEW
 
 STALL_NOTICE = 1.5  # Half a second is promised, from when a lab is first asked.
 HEALING = 15  # A lab whose region is lost is covered again so soon.
 HANDSHAKE = 0.1  # What a gateway takes beyond this to answer the first bytes of TLS counts against the deadline.
+FROZEN = "a request that a gateway held when it was frozen with its clocks was answered late"
 REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended", "outdated"}
 
 
@@ -26,7 +27,11 @@ def on_time(h, ask):
     held = max(0, ask.get("handshake", 0) - HANDSHAKE)
     is_late = ask["status"] == 200 and got > sent - held + deadline and not ask.get("reader")
     state = is_late and "a gateway that was " + "/".join(sorted({fault["kind"] for fault in h.faults(sent - held, got) if gateway in fault["nodes"]}) or ["left alone"])
-    if is_late and got <= sent + deadline:
+    frozen = sum(min(fault["end"], got) - max(fault["start"], sent - held) for fault in h.faults(sent - held, got)
+                 if fault["kind"] == "freeze" and gateway in fault["nodes"] and ask["began"] < fault["firm"][0]) if is_late else 0
+    if is_late and got - frozen <= sent - held + deadline:
+        yield "TIM-1", FROZEN, got, f"after {got - sent + held:.2f} s of {deadline}, of which its clocks missed {frozen:.2f} s"
+    elif is_late and got <= sent + deadline:
         yield "TIM-1", f"a late answer after a slow handshake with {state}", got, f"{held:.2f} s in the handshake, and {got - sent:.2f} s more of {deadline}"
     elif is_late:
         yield "TIM-1", f"a late answer from {state}", got, (f"{(got - sent - deadline) * 1000:.1f} ms after a deadline of {ask['deadline_ms']} ms; {ask['length']} bytes, of which "
@@ -120,6 +125,7 @@ def exact(h, ask):
     body = ask["body"]
     after = dict.fromkeys(h.labs, ask["scope"]["from_deposit"] - 1) if "from_deposit" in ask["scope"] else ask["scope"].get("after", {})
     live = h.oracle.searched(body["coverage"]["covered"], body["coverage"].get("retired", {}), after)
+    yield from replacement_rules.one_reading(h, ask, live, after)
     is_filtered = "where" in ask["scope"]
     if "sequences" in ask:
         yield from sequences.counts(h, ask, live)

@@ -6,8 +6,9 @@ from collections import defaultdict
 import numpy as np
 
 from . import data
+from .replacement_rules import REFUSED
+from .spans import FRESH, NEVER
 
-FRESH = 10
 # The spellings in one tuple mean the same.
 VALUES = {
     "organism": [("human", "Homo sapiens", "NCBITaxon:9606"), ("mouse", "Mus musculus"), ("sea serpent", "Sea Serpent")],
@@ -28,7 +29,8 @@ def context_of(name, version=0):
     """Its `dataset` names the deposit and the version, so that a stale one shows, and one on a disk can be found."""
     rng = random.Random(f"context {name} {version}")
     fields = {field: rng.choice(rng.choice(values)) for field, values in VALUES.items() if rng.random() < 0.85}
-    return {} if rng.random() < 0.1 else {**fields, "dataset": f"tag-{data.marker(name)[1][:16]}-{version}"}
+    is_bare = rng.random() < (0.4 if version == 0 and name != data.origin(name) else 0.1)  # A replacement then inherits.
+    return {} if is_bare else {**fields, "dataset": f"tag-{data.marker(name)[1][:16]}-{version}"}
 
 
 def matches(context, where):
@@ -40,26 +42,42 @@ class Contexts:
 
     def __init__(self, h):
         self.oracle, self.corrections = h.oracle, defaultdict(list)
-        self.first = {deposit: context_of(name) for deposit, name in h.names.items()}
         for each in sorted(h.of("correction"), key=lambda each: each["began"]):
             self.corrections[each["lab"], each["number"]].append(each)
-        self.matched_at_first = [np.array([matches(self.first[deposit], where) for deposit in h.oracle.deposits]) for where in FILTERS]
+        self.first = {}
+        for deposit, name in sorted(h.names.items()):
+            self.first[deposit] = self.at_replacement(h, name) if name in h.replacements.old else [context_of(name)]
+        places, starts, ends, contexts = zip(*((place, *span) for deposit, place in h.oracle.place.items() for span in self.spans(deposit)))
+        self.places, self.starts, self.ends = np.array(places), np.array(starts), np.array(ends)
+        self.matched = [np.array([matches(context, where) for context in contexts]) for where in FILTERS]
+
+    def at_replacement(self, h, name):
+        """It has its own context, or else the old deposit's last. A correction of that one may reach it if it came meanwhile or is in doubt."""
+        old = h.replacements.old[name]
+        corrections = [each for each in self.corrections.get(old, ()) if each["status"] not in REFUSED]
+        if own := context_of(name):
+            return [own] + [each["context"] for each in corrections if each["status"] != 200 or h.first_sent[name] < each["got"]]
+        inherited = self.first[old]
+        for each in corrections:
+            inherited = [each["context"]] + inherited * (each["status"] != 200)
+        return inherited + [{}] * (old in h.replacements.withdrawals)
+
+    def spans(self, deposit):
+        """(from, until, context). A deposit's corrections are sent one after another. One that failed may take effect, until a later one is confirmed."""
+        until = NEVER
+        for each in reversed(self.corrections.get(deposit, ())):
+            yield each["began"], until, each["context"]
+            until = each["got"] + FRESH if each["status"] == 200 else until
+        yield from ((0, until, context) for context in self.first.get(deposit, [None]))
 
     def possible(self, deposit, start, end):
-        """A deposit's corrections are sent one after another. One that failed may take effect, until a later one is confirmed."""
-        found = [self.first.get(deposit)]
-        for each in self.corrections.get(deposit, ()):
-            if each["began"] <= end:
-                found = [each["context"]] + ([] if each["status"] == 200 and each["got"] + FRESH < start else found)
-        return found
+        return [context for since, until, context in self.spans(deposit) if since <= end and start <= until]
 
     def matching(self, ask):
         """The deposits that the filter must keep, and those that it may keep."""
-        where = ask["scope"]["where"]
-        must, may = (self.matched_at_first[FILTERS.index(where)].copy() for _ in range(2))
-        for deposit in self.corrections:
-            verdicts = [matches(context, where) for context in self.possible(deposit, ask["began"], ask["got"])]
-            must[self.oracle.place[deposit]], may[self.oracle.place[deposit]] = all(verdicts), any(verdicts)
+        matched, is_possible = self.matched[FILTERS.index(ask["scope"]["where"])], (self.starts <= ask["got"]) & (ask["began"] <= self.ends)
+        must, may = np.ones(len(self.oracle.deposits), bool), np.zeros(len(self.oracle.deposits), bool)
+        must[self.places[is_possible & ~matched]], may[self.places[is_possible & matched]] = False, True
         return must, may
 
     def chosen(self, must, may, hits):

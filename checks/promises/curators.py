@@ -1,17 +1,21 @@
-"""Curators: they deposit, send old files again, withdraw, correct contexts, and change their labs' policies."""
+"""Curators: they deposit, send old files again, replace, withdraw, correct contexts, and change their labs' policies."""
 import itertools
 import json
 import random
 import threading
 import time
+from collections import Counter
 from urllib.parse import urlencode
 
 from . import data
 from .contexts import context_of
 from .load import WATCHED
+from .replacer import Replacer
+from .steady_size import Scale
 from .wire import Record, call
 
 UNDER_WAY = 6  # For each of a lab's two curators. A lab takes 32 uploads at once.
+REPLACING = 0.12  # Replacements come on top of the other operations, at this share of their rate.
 
 
 class Curator:
@@ -31,7 +35,7 @@ class Curator:
         outcome = self.at(lab, node, "POST", f"/v1/deposits?{query}" + "&skip_invalid=true" * (data.flaw(name) == "skip"), body, timeout=timeout)
         if isinstance(outcome["body"], dict):
             outcome["body"].pop("warnings", None)
-        self.record.note("deposit", name=name, why=why, timeout=timeout, **outcome)
+        self.record.note("deposit", name=name, why=why, timeout=timeout, replaces=options.get("replace"), **outcome)
         return outcome
 
     def withdrawal(self, lab, node, name, receipt, why="withdraw"):
@@ -47,11 +51,13 @@ class Curator:
 
 
 class Worker(Curator):
-    def __init__(self, layout, record, shared, seed, lab, number):
+    def __init__(self, layout, record, shared, seed, lab, number, ballast=()):
         super().__init__(layout, record)
         self.shared, self.seed, self.lab, self.number = shared, seed, lab, number
         self.nodes, self.rng = layout["labs"][lab]["nodes"], random.Random(f"{seed} {lab} {number}")
-        self.saved, self.gone, self.lock = [], [], threading.Lock()
+        self.saved, self.gone, self.lock, self.scale = [], [], threading.Lock(), Scale(list(ballast))
+        self.slot, self.readings = list(layout["labs"]).index(lab) * 2 + number, Counter()
+        self.versions, self.correcting = itertools.count(1), threading.Lock()
 
     def node(self):
         """Any node, unless requests are piling up at it: a paused node must not stop the deposits at its peers."""
@@ -71,17 +77,37 @@ class Worker(Curator):
             self.withdrawal(self.lab, self.node(), name, receipt, "wrong digest")
             self.saved.append((name, receipt))
         else:
-            self.until(lambda node: self.withdrawal(self.lab, node, name, receipt), 200, 204)
+            self.withdraw_run(name, receipt)
+
+    def withdraw_run(self, name, receipt):
+        """If the deposit has been replaced, the list says which one to withdraw."""
+        while (outcome := self.until(lambda node: self.withdrawal(self.lab, node, name, receipt), 200, 204, 409)) and outcome["status"] == 409:
+            rows = {row["deposit"]: row for row in self.listing(self.lab, self.node()) or ()}
+            if (successor := rows.get(rows.get(receipt["deposit"], {}).get("replaced_by"))) and successor["name"][:1].isdigit():
+                return self.withdraw_run(successor["name"], successor)
+            time.sleep(0.3)
+        if outcome:
             self.gone.append(name)
             if self.rng.random() < 0.3:
                 self.send(self.lab, self.node(), name, "withdrawn")
+            if self.rng.random() < 0.15 and not data.flaw(data.origin(name)) and not self.layout["has_last_release"]:
+                self.send(self.lab, self.node(), data.copy(name), "copy")
+
+    def next_reading(self, name):
+        """Researchers look for its marker from now on."""
+        run = data.origin(name)
+        with self.lock:
+            self.readings[run] += 1
+            self.shared.readings[2 * self.slot:2 * self.slot + 2] = [int(run.rpartition(".")[2]), self.readings[run]]
+            return data.reading(run, self.readings[run])
 
     def deposit(self):
-        rng, slot = self.rng, list(self.layout["labs"]).index(self.lab) * 2 + self.number
+        rng, slot = self.rng, self.slot
         with self.lock:
             self.shared.sent[slot] += 1
             name, fate = f"{self.seed}.{self.lab}.{self.number}.{self.shared.sent[slot]}", rng.random()
         if fate < 0.04:  # The curator hangs up, and never asks again.
+            self.scale.abandoned += data.spectra(name)
             return self.send(self.lab, self.node(), name, "abandoned", timeout=rng.uniform(0.002, 0.05))
         twin = threading.Thread(target=self.send, args=(self.lab, self.node(), name, "twin")) if fate < 0.15 else threading.Thread()
         twin.start()
@@ -91,7 +117,9 @@ class Worker(Curator):
             self.saved.append((name, outcome["body"]))
 
     def choose(self):
-        rng, draw = self.rng, self.rng.random()
+        rng, draw = self.rng, self.rng.uniform(0, 1 + REPLACING)
+        if draw > 1 and self.saved and not data.flaw(data.origin(self.saved[place := rng.choice([-1, rng.randrange(len(self.saved))])][0])):
+            return (Replacer(self, *self.saved.pop(place)).replace,)
         if draw < 0.14 and self.saved:
             return self.withdraw, *self.saved.pop(rng.choice([-1, rng.randrange(len(self.saved))]))
         if draw < 0.20 and self.saved:
@@ -104,11 +132,12 @@ class Worker(Curator):
         """Open loop, up to a limit on what is under way."""
         threads = []
         while not self.is_over():
-            time.sleep(self.rng.expovariate(rate))
+            time.sleep(self.rng.expovariate(rate * (1 + REPLACING)))
             if len(threads := [thread for thread in threads if thread.is_alive()]) < UNDER_WAY:
-                act, *arguments = self.choose()
-                threads.append(threading.Thread(target=act, args=arguments))
-                threads[-1].start()
+                surplus = self.scale.surplus(self.saved)
+                for act, *arguments in [self.choose()] + ([(self.withdraw_run, *surplus)] if surplus else []):
+                    threads.append(threading.Thread(target=act, args=arguments))
+                    threads[-1].start()
         for thread in threads:
             thread.join()
 
@@ -116,13 +145,18 @@ class Worker(Curator):
         outcome = self.at(self.lab, node, "PUT", f"/v1/deposits/{receipt['deposit']}/context", json.dumps(context), headers={"If-Match": f'"{receipt["digest"]}"'})
         self.record.note("correction", name=name, number=receipt["deposit"], context=context, **outcome)
 
+    def correct_once(self, name, receipt):
+        """One at a time, at any node. One that fails is not repeated."""
+        with self.correcting:
+            if self.layout["has_contexts"]:
+                self.correction(self.rng.choice(self.nodes), name, receipt, context_of(name, next(self.versions)))
+
     def correct(self):
-        """One at a time, at any node, and often of the same few deposits. One that fails is not repeated."""
+        """Often the same few deposits."""
         rng = random.Random(f"corrections {self.seed} {self.lab} {self.number}")
-        for version in itertools.takewhile(lambda _: not self.is_over(), itertools.count(1)):
+        while not self.is_over():
             if saved := list(self.saved):
-                name, receipt = rng.choice(rng.choice([saved[:4], saved[-1:], saved]))
-                self.correction(rng.choice(self.nodes), name, receipt, context_of(name, version))
+                self.correct_once(*rng.choice(rng.choice([saved[:4], saved[-1:], saved])))
             time.sleep(min(5, rng.expovariate(0.7)))
 
     def change_policy(self, node, change, may_loosen):
@@ -141,11 +175,11 @@ class Worker(Curator):
             time.sleep(min(12, self.rng.expovariate(0.4)))
 
 
-def curate(layout, shared, folder, seed, rate):
+def curate(layout, shared, folder, seed, rate, ballast):
     record, threads = Record(folder, "log-curators"), []
     record.note_thread_errors()
     for place, lab in enumerate(layout["labs"]):
-        workers = [Worker(layout, record, shared, seed, lab, number) for number in (0, 1)]
+        workers = [Worker(layout, record, shared, seed, lab, number, ballast[lab][number::2]) for number in (0, 1)]
         threads += [threading.Thread(target=worker.work, args=(rate / 2,)) for worker in workers]
         threads += [threading.Thread(target=worker.correct) for worker in workers if layout["has_contexts"]]
         threads += [threading.Thread(target=Worker(layout, record, shared, seed, lab, 2).govern)] * (place % 2)

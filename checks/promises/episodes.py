@@ -165,6 +165,11 @@ class Episodes(Faults):
                 self.mesh.start(name)
                 time.sleep(rng.choice([0, 0.02, 0.2]))
 
+    def no_fault(self):
+        """A control. What fails here is owed to the load, the machine or the check."""
+        with self.fault("none", []):
+            time.sleep(30)
+
     def play(self, episode, share):
         began = time.time()
         self.load(share)

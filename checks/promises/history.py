@@ -3,11 +3,13 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
+from . import cores
 from .contexts import Contexts
 from .oracle import Oracle
+from .replacement_rules import Replacements
+from .spans import FRESH, NEVER, RECOVERY
 from .wire import events
 
-FRESH, RECOVERY, VIEW, NEVER = 10, 5, 8, float("inf")
 STOPS = ("kill", "term", "pause", "power_cut", "freeze")
 LIGHT = 0.3  # Up to this share of the limit, nothing may be refused or shed for want of CPU.
 
@@ -44,6 +46,10 @@ class History:
         self.labs, self.roles = {lab: set(about["nodes"]) for lab, about in self.layout["labs"].items()}, self.layout["roles"]
         self.replicas = {name for name, role in self.roles.items() if role == "directory"}
         self.minority, self.first_sent = len(self.replicas) // 2, {}
+        self.by_second = defaultdict(list)
+        for fault in self.of("fault"):
+            for second in range(int(fault["start"]), int(fault["end"]) + 1):
+                self.by_second[second].append(fault)
         for each in sorted(self.of("deposit"), key=lambda each: -each["began"]):
             self.first_sent[each["name"]] = each["began"]
         self.receipts = sorted((each for each in self.of("deposit") if each["status"] in (200, 201)), key=lambda each: each["got"])
@@ -57,7 +63,10 @@ class History:
                 if name in self.first_sent:
                     self.digests[row["digest"]] = name
                     self.claims.setdefault((listing["lab"], row["deposit"], name), (listing["got"], "final list" if listing["final"] else "list"))
+        self.replacements = Replacements(self)
+        self.claims.update({claim: (self.first_sent[claim[2]], "size") for claim in list(self.replacements.nameless())})
         self.names = {(lab, number): name for lab, number, name in reversed(self.claims)}
+        self.number_of = {name: number for (_, number), name in self.names.items()}
         self.acked, self.sent_by = {}, {}
         for lab in self.labs:
             ours = [each for each in self.receipts if each["lab"] == lab]
@@ -69,14 +78,14 @@ class History:
             self.removal_sent[each["lab"]].setdefault(each["number"], each["began"])
             if each.get("done") or each.get("status") in (200, 204):
                 self.removed[each["lab"]].setdefault(each["number"], each["got"])
+        for (lab, number), *times in self.replacements.removals():
+            for earliest, at in zip((self.removal_sent[lab], self.removed[lab]), times):
+                if at < earliest.get(number, NEVER):
+                    earliest[number] = at
         self.removed_in_order = {lab: sorted((at, number) for number, at in self.removed[lab].items()) for lab in self.labs}
         self.policies = defaultdict(list)
         for each in self.of("policy"):
             self.policies[each["lab"], each["researcher"]].append(each)
-        self.by_second = defaultdict(list)
-        for fault in self.of("fault"):
-            for second in range(int(fault["start"]), int(fault["end"]) + 1):
-                self.by_second[second].append(fault)
         self.loads = [each["at"] for each in self.of("load")]
         self.leaving = {each["lab"]: each["began"] for each in reversed(self.of("departure"))}
         self.left = {each["lab"]: each["got"] for each in self.of("departure") if each["status"] in (200, 204)}
@@ -114,11 +123,13 @@ class History:
         return len(self.labs[lab]) > 1 and all(map(is_lost, self.labs[lab] - {node}))
 
     def find_unconfirmed(self):
-        """Withdrawals that a sound node refused only for want of a peer. They take effect all the same, until the directory next has a fault."""
+        """Withdrawals that a sound node refused only for want of a peer. They take effect all the same, until the directory next has a fault.
+
+        That is not owed if a replacement may stand in the way."""
         self.unconfirmed = defaultdict(dict)
         for each in self.of("withdrawal"):
             lab, node, got = each["lab"], each["node"], each["got"]
-            if each["status"] == 503 and each["why"] == "withdraw" and self.is_alone(lab, node, each["began"], got):
+            if each["status"] == 503 and each["why"] == "withdraw" and (lab, each["number"]) not in self.replacements.rivals and self.is_alone(lab, node, each["began"], got):
                 since = min(fault["start"] for fault in self.faults(got, got) if self.labs[lab] & set(fault["nodes"])) - RECOVERY
                 if not any(node in fault["nodes"] for fault in self.faults(since, got + FRESH)):
                     self.unconfirmed[lab].setdefault(each["number"], (got, min((start for start, end, _ in self.troubles if since < end), default=NEVER)))
@@ -165,4 +176,4 @@ class History:
         episode = next((f"{each['name']} at {each['share']:.0%}" for each in reversed(self.of("episode")) if each["start"] <= at), "warm-up")
         faults = [f"{fault['kind']} {','.join(fault['nodes'][:4])}{'...' * (len(fault['nodes']) > 4)} {fault['start'] - self.zero:.1f}-{fault['end'] - self.zero:.1f}"
                   for fault in sorted(self.faults(at - 8, at), key=lambda fault: fault["start"])]
-        return f"[{episode}; a sleeper woke {late * 1000:.0f} ms late; {'; '.join(faults)}]"
+        return f"[{episode}; a sleeper woke {late * 1000:.0f} ms late; cores: {cores.use(self, at - 3, at + 1)}; {'; '.join(faults)}]"

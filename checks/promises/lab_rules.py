@@ -26,8 +26,8 @@ def numbers(h):
 def receipts(h):
     first = {}
     for each in h.receipts:
-        lab, name, at, rows = each["lab"], each["name"], each["got"], data.entries(each["name"])
-        if (each["body"]["lab"], each["body"]["spectra"]) != (lab, 1 + (rows >= 0).sum()):
+        lab, name, at = each["lab"], each["name"], each["got"]
+        if (each["body"]["lab"], each["body"]["spectra"]) != (lab, data.spectra(name)):
             yield "SAV-6", "a receipt has the wrong count", at, f"{name}: {each['body']}"
         if first.setdefault(name, at) < each["began"] and each["status"] == 201 and len(h.labs[lab]) > 1:
             yield "SAV-5", "201 for a file that had a receipt", at, f"{name} at {each['node']}"
@@ -53,12 +53,14 @@ def may_be_overtaken(h, change):
 
 
 def replies(h):
-    number_of = {name: number for (_, number), name in h.names.items()}
     for each in h.of("deposit") + h.of("withdrawal") + h.of("policy") + h.of("listing") + h.of("correction"):
         kind, status, lab, at = each["event"], each["status"], each["lab"], each["got"]
         allowed = {"deposit": [200, 201], "withdrawal": [200, 204], "policy": [200, 202], "listing": [200], "correction": [200]}[kind]
         if kind == "deposit":
-            allowed = [400] if data.flaw(each["name"]) == "refuse" else allowed + [409] * (h.removal_sent[lab].get(number_of.get(each["name"]), NEVER) < at)
+            allowed = [400] if data.flaw(each["name"]) == "refuse" else allowed + [409] * (h.removal_sent[lab].get(h.number_of.get(each["name"]), NEVER) < at)
+            allowed += [409] * (data.is_copy(each["name"]) or bool(each.get("replaces")) and h.replacements.may_be_refused(each))
+        if kind == "withdrawal":
+            allowed += [409] * any(h.first_sent[name] < at for name in h.replacements.rivals.get((lab, each["number"]), ()))
         if kind == "correction":
             allowed += [409] * (h.removal_sent[lab].get(each["number"], NEVER) < at)
         if kind == "policy":
@@ -73,7 +75,8 @@ def replies(h):
         is_copying = kind == "listing" and status == 503 and "looking for deposits" in what and at < each["began"] + 1 and len(h.labs[lab]) > 2 and any(
             other["lab"] == lab and other["began"] < at and each["began"] - 1 < other["got"] for other in h.of("deposit"))
         is_first_fill = each.get("name", "").startswith(f"{h.of('mesh')[0]['seed']}.{lab}.bulk")
-        if not is_copying and not is_first_fill and each.get("why") != "abandoned" and (status in (None, 503) or at > each["began"] + DEPOSIT_WAIT):
+        is_outrun = status == 503 and at < each["began"] + DEPOSIT_WAIT and h.replacements.met_another(each)  # It is told to try again.
+        if not is_copying and not is_first_fill and not is_outrun and each.get("why") != "abandoned" and (status in (None, 503) or at > each["began"] + DEPOSIT_WAIT):
             start = each["began"] - RECOVERY
             hit = {node for fault in h.faults(start, at) for node in fault["nodes"]}
             spare = kind != "policy" and len(h.labs[lab]) == 3 and each["node"] not in hit

@@ -34,13 +34,14 @@ class Client:
     # What is asked.
 
     def aims(self, count):
-        """Deposits that are being sent, were sent lately, or are old."""
+        """Deposits that are being sent, were sent lately, or are old, and the latest replacements."""
         found = []
         for _ in range(count):
             curator = self.rng.randrange(len(self.shared.sent))
             newest = self.shared.sent[curator]
             back = self.rng.choice([self.rng.randrange(8), self.rng.randrange(60), self.rng.randrange(newest + 1)])
-            found.append(f"{self.seed}.{self.labs[curator // 2]}.{curator % 2}.{max(0, newest - back)}")
+            stem, (run, serial) = f"{self.seed}.{self.labs[curator // 2]}.{curator % 2}", self.shared.readings[2 * curator:2 * curator + 2]
+            found.append(data.reading(f"{stem}.{run}", serial) if self.rng.random() < 0.12 else f"{stem}.{max(0, newest - back)}")
         return found
 
     def search(self, options, size, aims=0, deadline=1000, **more):

@@ -41,6 +41,7 @@ class Mesh(NamedMesh):
         self.cores, self.proxy = cores, None
         # A child's id stays its own until it is reaped. The lock keeps one thread from reaping it while another uses the id.
         self.lock, self.started, self.is_stopped = threading.RLock(), {}, False
+        self.starts = []  # (time, node, binary)
         self.shifts, sources = {}, [Path(__file__).with_name(name) for name in ("disk.c", "clock.c")]
         for name in ("odds", "clocks"):
             (folder / name).mkdir()
@@ -60,6 +61,7 @@ class Mesh(NamedMesh):
             texts = {name: Path(self.nodes[name]["argv"][-1]).read_text() for name in nodes}
             kept, is_proxied = nodes[:place % 3 + 1], place // 3 % 2 == 0
             for name in kept:
+                Path(self.nodes[name]["data_dir"], "peers.json").unlink(missing_ok=True)  # As if the lab had never had more nodes.
                 peers = []
                 for peer in kept:
                     port = int(re.search(r'peer_listen = ".*:(\d+)"', texts[peer])[1])
@@ -151,6 +153,7 @@ class Mesh(NamedMesh):
             time.sleep(0.003)
 
     def start(self, name, argv=None):
+        self.starts.append((time.time(), name, (argv or self.nodes[name]["argv"])[0]))
         child = self.spawn(argv or self.nodes[name]["argv"], name)
         with self.lock:
             self.children[name], self.started[name] = child, time.time()

@@ -1,6 +1,5 @@
 """The episode `upgrade_records`: an upgrade during which curators change deposits whose records the old release has sealed."""
 import hashlib
-import time
 from itertools import count, islice
 
 from . import data
@@ -42,7 +41,7 @@ class OldRecords(Volumes):
     def seal_runs(self, lab: str) -> list[tuple[str, dict]]:
         """Each will get a context with its replacement. Without one, 0.3.0 keeps the old context, and later releases clear it."""
         candidates = (f"{self.shared.seed}.{lab}.run.{nth}.bulk9" for nth in count())
-        names = islice((name for name in candidates if context_of(data.reread(name))), ROUNDS * EACH_ROUND * len(self.labs[lab]))
+        names = islice((name for name in candidates if context_of(data.reading(name, 1))), ROUNDS * EACH_ROUND * len(self.labs[lab]))
         runs = [(name, self.save(lab, self.labs[lab][0], name, converted(name))["body"]) for name in names]
         self.fill_a_volume(lab)
         return runs
@@ -58,8 +57,5 @@ class OldRecords(Volumes):
                 raise RuntimeError(f"{deposit[0]} could not be withdrawn at {node}")
 
     def replace(self, lab: str, node: str, name: str, old: dict) -> tuple[str, dict]:
-        """The rules see a deposit and a withdrawal, which one receipt confirms."""
-        began, uninherited = time.time(), dict.fromkeys([*VALUES, "dataset"], "")
-        outcome = self.save(lab, node, data.reread(name), {**converted(name), **uninherited, "replace": old["deposit"]})
-        self.record.note("withdrawal", name=name, number=old["deposit"], digest=old["digest"], why="withdraw", **{**outcome, "status": 200, "began": began})
-        return data.reread(name), outcome["body"]
+        new, uninherited = data.reading(name, 1), dict.fromkeys([*VALUES, "dataset"], "")
+        return new, self.save(lab, node, new, {**converted(name), **uninherited, "replace": old["deposit"]})["body"]

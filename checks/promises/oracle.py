@@ -99,8 +99,13 @@ class Oracle:
         """Which deposits an answer with this coverage must be exact over."""
         upper, lower = (np.array([counts.get(lab, 0) for lab in self.labs]) for counts in (covered, after))
         live = (self.number_of <= upper[self.lab_of]) & (self.number_of > lower[self.lab_of])
-        live[[self.place[lab, number] for lab, numbers in retired.items() for number in numbers if (lab, number) in self.place]] = False
+        for lab, numbers in retired.items():
+            live[self.places_of(lab, tuple(numbers))] = False
         return live
+
+    @lru_cache(500)
+    def places_of(self, lab, numbers):
+        return np.array([self.place[lab, number] for number in numbers if (lab, number) in self.place], int)
 
     def top(self, which, option_name, live):
         """(score, lab, deposit, index, peptide, charge, matched peaks, precursor) of each hit."""

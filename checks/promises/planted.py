@@ -151,7 +151,8 @@ def alone(h, event, behind_a_firewall=False, status=200):
 
 def keep_withdrawn(where):
     def forge(h):
-        real, at = next(each for each in h.of("withdrawal") if each["status"] == 200), afterwards(h)
+        real, at = next(each for each in h.of("withdrawal") if each["status"] == 200 and "~" not in each["name"]
+                        and (each["lab"], each["number"]) not in h.replacements.rivals), afterwards(h)
         kept = {"files": {real["digest"]}, "markers": {data.marker(real["name"])[1][:16]}}
         kept["contexts"] = kept["markers"]
         return {"inspection": h.of("inspection") + [{"node": real["node"], "began": at, "at": at, "files": (), "markers": (), where: kept[where]}]}
@@ -182,7 +183,7 @@ def miss_a_correction(h, ask):
 
 def lose_a_filtered_hit(h, ask):
     hit = first_hits(ask, is_filtered=True).pop(0)
-    assert (hit["lab"], hit["deposit"]) not in h.contexts.corrections
+    assert len(list(h.contexts.spans((hit["lab"], hit["deposit"])))) == 1
 
 
 def show_a_context_to_the_blocked(h, ask):
@@ -253,6 +254,63 @@ IN_RUNS = [
     ("CLI-5", change_a_run(lambda run: (run.update(is_strict=True), run["written"].update(status="partial")))),
 ]
 IN_BATCHES_OF_RUNS = [("EXA-1", keep_a_missing_labs_hits)]
+
+
+def a_replacement(h, ask):
+    """The answer's retired deposits of a lab, among them an old reading, and the numbers of that and of the live one that replaced it."""
+    assert not ask["scope"]
+    about = ask["body"]["coverage"]
+    return next((retired, old, h.number_of[name]) for name, (lab, old) in h.replacements.old.items()
+                if name in h.replacements.confirmed and not h.replacements.went_to_last_release(name) and h.number_of[name] not in h.removal_sent[lab]
+                and old in (retired := about["retired"].get(lab, ())) and h.number_of[name] <= about["covered"].get(lab, 0)
+                and (lab, old) not in h.replacements.withdrawals)
+
+
+def double_a_run(h, ask):
+    retired, old, _ = a_replacement(h, ask)
+    retired.remove(old)
+
+
+def drop_a_run(h, ask):
+    retired, _, new = a_replacement(h, ask)
+    retired.append(new)
+
+
+def change_a_replacement(change):
+    """Every try of one that was confirmed, that nothing stood against, and that is still live."""
+    def forge(h):
+        name = next(name for name, (lab, _) in reversed(h.replacements.old.items())
+                    if name in h.replacements.confirmed and not h.replacements.is_contested(name) and h.number_of[name] not in h.removal_sent[lab])
+        return change(h, name, next(each for each in h.replacements.tries[name] if each["status"] in (200, 201)))
+    return forge
+
+
+def lose_a_replacement(h, name, real):
+    return {"final": [{**each, "files": [file for file in each["files"] if file != real["body"]["digest"]]} for each in h.of("final")]}
+
+
+def save_the_refused(h, name, real):
+    return {"deposit": [each for each in h.of("deposit") if each["name"] != name] + [{**real, "status": 409, "body": {"detail": "planted"}}]}
+
+
+def confirm_the_old_readings_withdrawal(h, name, real):
+    at = afterwards(h)
+    return {"withdrawal": [each for each in h.of("withdrawal") if (each["lab"], each["number"]) != h.replacements.old[name]] + [
+        {**real, "event": "withdrawal", "why": "withdraw", "number": real["replaces"], "digest": "planted", "status": 200, "began": at, "got": at}]}
+
+
+def save_a_copy(h):
+    real = next(each for each in h.receipts if len(h.labs[each["lab"]]) > 1 and (each["lab"], each["body"]["deposit"]) in h.replacements.withdrawals)
+    number = 1 + max(number for lab, number in h.names if lab == real["lab"])
+    return {"deposit": h.of("deposit") + [{**real, "name": data.copy(data.reading(real["name"], 99)), "replaces": None, "body": {**real["body"], "deposit": number, "digest": "planted"}}]}
+
+
+IN_ANSWERS += [("REP-1", double_a_run), ("REP-1", drop_a_run)]
+IN_DEPOSITS += [
+    ("SAV-1", change_a_replacement(lose_a_replacement)), ("REP-4", change_a_replacement(save_the_refused)),
+    ("REM-5", change_a_replacement(confirm_the_old_readings_withdrawal)), ("REP-3", save_a_copy),
+    ("REP-2", change_a_replacement(lambda h, name, real: {"deposit": h.of("deposit") + [{**real, "body": {**real["body"], "replaced": None}}]})),
+]
 
 
 def plant_in_answers(h, files, waiting):

@@ -1,5 +1,6 @@
 """The rules for revocations, departures and erasing, and for what only a staged episode shows."""
 from . import data
+from .contexts import TAG
 from .history import FRESH, NEVER, merged
 from .inspector import MARKER_LETTERS
 
@@ -58,16 +59,24 @@ def confirmations(h):
 
 
 def erasing(h):
-    withdrawn = {lab: [] for lab in h.labs}
+    """A replaced deposit is erased like a withdrawn one, but for a context that it has handed on."""
+    withdrawn, digests = {lab: [] for lab in h.labs}, {name: digest for digest, name in h.digests.items()}
     for each in h.of("withdrawal"):
         if each["status"] in (200, 204):
             withdrawn[each["lab"]].append(each)
+    for name, got in h.replacements.confirmed.items():
+        lab, number = h.replacements.old[name]
+        withdrawn[lab].append({"name": h.names[lab, number], "number": number, "digest": digests[h.names[lab, number]], "got": got})
+    handed_on = {context.get("dataset") for name, (lab, _) in h.replacements.old.items() if h.contexts
+                 for context in h.contexts.first.get((lab, h.number_of.get(name)), ())}
+    handed_on = {tag.decode() for dataset in handed_on - {None} for tag in TAG.findall(dataset.encode())}
     for look in h.of("inspection"):
         node, since = look["node"], look["began"] - UNDISTURBED
         if h.in_outage(since, look["at"]) or any(node in fault["nodes"] and fault["kind"] != "failing_unlink" for fault in h.faults(since, look["at"])):
             continue
         due = [each for lab, nodes in h.labs.items() if node in nodes for each in withdrawn[lab] if each["got"] < look["began"] - ERASING]
-        if kept := [each["number"] for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in look.get("contexts", ())]:
+        tags = set(look.get("contexts", ())) - handed_on
+        if kept := [each["number"] for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in tags]:
             yield "CON-4", "a healthy node keeps a withdrawn deposit's context", look["at"], f"{node} holds those of {kept[:9]}"
         for where, kept in (("log", [each for each in due if each["digest"] in look["files"]]),
                             ("index", [each for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in look["markers"]])):

@@ -6,7 +6,7 @@ import zlib
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import contexts, limits, removal_rules, repairs, upgrade_rules, whole_runs
+from . import contexts, cores, limits, removal_rules, repairs, replacement_rules, steady_size, upgrade_rules, whole_runs
 from .answer_rules import check_search
 from .history import RECOVERY, merged
 from .lab_rules import nodes, numbers, receipts, replies, the_end
@@ -49,7 +49,7 @@ def check_file(path):
 
 
 CHECKS = [numbers, receipts, replies, the_end, nodes, removal_rules.revocations, removal_rules.confirmations, removal_rules.erasing, removal_rules.staged, contexts.lasting,
-          limits.kept, whole_runs.outcomes]
+          limits.kept, whole_runs.outcomes, *replacement_rules.CHECKS]
 
 
 def gaps(h, tally):
@@ -57,6 +57,7 @@ def gaps(h, tally):
     yield from (each["what"] for each in h.of("own_error"))
     yield from removal_rules.gaps(h)
     yield from repairs.gaps(h)
+    yield from replacement_rules.gaps(h)
     yield from limits.gaps(h)
     yield from whole_runs.gaps(h)
     yield from upgrade_rules.gaps(h, tally)
@@ -86,7 +87,8 @@ def workers():
     return ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork"))
 
 
-def judge(history, report):
+def judge(history, report, expected):
+    """`expected` maps a promise and a kind of breach to the known bug that causes it."""
     global HISTORY  # Forked workers share it.
     HISTORY, found, tally = history, [breach for check in CHECKS for breach in check(history)], Counter()
     with workers() as pool:
@@ -94,7 +96,8 @@ def judge(history, report):
             found += breaches
             tally += counts
     found += upgrade_rules.good_share(history, tally)
-    failures = list(gaps(history, tally))
+    sizes = steady_size.sizes(history)
+    failures = [*gaps(history, tally), *steady_size.gaps(history, sizes)]
     for each in history.of("episode"):
         good, bad = tally.pop((each["end"], True), 0), tally.pop((each["end"], False), 0)
         if bad > good and each["share"] <= BEARABLE:
@@ -107,13 +110,15 @@ def judge(history, report):
         for (promise, kind), breaches in sorted(groups.items(), key=lambda group: (not rests_on_timing(*group[0]), group[0])):
             spells = merged((at, at + 2, (at, what)) for at, what in breaches)
             print(heading := f"{promise}: {kind}: {len(breaches)} times, in {len(spells)} spells", file=file)
-            print(heading + " (rests on timing)" * rests_on_timing(promise, kind), f"\n    at {breaches[0][0] - history.zero:.2f} s: {breaches[0][1]}")
+            remark = f" (expected: {bug})" if (bug := expected.get((promise, kind))) else " (rests on timing)" * rests_on_timing(promise, kind)
+            print(heading + remark, f"\n    at {breaches[0][0] - history.zero:.2f} s: {breaches[0][1]}")
             for start, end, members in spells:
                 print(f"  {start - history.zero:.2f} to {end - 2 - history.zero:.2f} s, {len(members)} times {history.describe(start)}", file=file)
                 for at, what in members[:2] + members[2:][-2:]:
                     print(f"      {at - history.zero:.3f} {what}", file=file)
     for failure in failures:
         print("the check itself failed:", failure)
+    known, found = Counter(expected[breach[:2]] for breach in found if breach[:2] in expected), [breach for breach in found if breach[:2] not in expected]
     return {"seed": history.of("mesh")[0]["seed"], "limit_batches_per_s": round(history.of("limit")[0]["batches_per_s"]), "faults": len(history.of("fault")),
             "episodes": dict(Counter(each["name"] for each in history.of("episode"))), "own_failures": len(failures),
             "seconds_of_faults": round(sum(each["end"] - each["start"] for each in history.of("episode"))), **tally, "deposits": len(history.names),
@@ -121,6 +126,8 @@ def judge(history, report):
             "replicas": len(history.replicas), "revocations": len(history.of("revocation")), "trials of keys": len(history.of("trial")), "inspections": len(history.of("inspection")),
             "revoked keys that worked at a node that was cut off": sum(not is_breach for *_, is_breach in removal_rules.late_successes(history)),
             **repairs.counted(history), "whole runs": len(history.of("run")), "nodes of the next version": sum(len(each["nodes"]) for each in history.of("mixed")),
+            **replacement_rules.counted(history), "size after each episode": sizes, "expected violations": dict(known),
+            "cores at the limit, and after each episode": [cores.use(history, each["at"] - 5, each["at"]) for each in history.of("limit") + history.of("episode")],
             "latest_wake_ms": round(1000 * max((each["late"] for each in history.of("woke_late")), default=0)),
             "violations that rest on timing": dict(sorted(Counter(breach[0] for breach in found if rests_on_timing(*breach[:2])).items())),
             "violations": dict(sorted(Counter(breach[0] for breach in found if not rests_on_timing(*breach[:2])).items()))}
