@@ -12,8 +12,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O32 | [After a restore of the administrator's folder, `admin found` keeps a key for another host](O32-restored-found-keeps-a-key-for-another-host.md) |
 | O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files (G30's sibling, not cured by 3a1b8faf)](G50-refused-upload-gives-its-context-away.md) |
-| X51 | [A PIN whose ids are titles loses its decoys from the estimate if their ids are marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
-| X52 | [Percolator's right winner is left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |
 | G39 | [A few schedules of the simulation lose a reading or give an inexact answer](G39-rare-schedules-lose-a-reading.md) |
 | G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |
 | V22 | [An old lab far from the directory again needs over five seconds after a restart](V22-old-far-lab-restarts-too-slowly-again.md) |
@@ -110,6 +108,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |
+| X51 | [A PIN whose ids are titles lost its decoys from the estimate if their ids were marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
+| X52 | [Percolator's right winner was left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |
 | X50 | [`lab watch --prefiltered` deposits the raw table if the filtered one accepts nothing](X50-empty-filtered-table-lets-the-raw-one-in.md) |
 | V20 | [Damage at the end of a snapshot keeps a replica from starting](V20-damaged-end-of-a-snapshot-stops-a-replica.md) |
 | V21 | [Damage to the file `level` keeps a node from starting](V21-damaged-note-of-the-level-stops-a-node.md) |

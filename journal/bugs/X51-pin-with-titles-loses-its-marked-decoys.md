@@ -1,15 +1,19 @@
-# X51: A PIN whose ids are titles loses its decoys from the estimate if their ids are marked
+# X51: A PIN whose ids are titles lost its decoys from the estimate if their ids were marked
 
-An independent tester of the last fixes of readers found it. It is open, and no fix has been tried.
+An independent tester of the readers' fixes found it, as a regression of the fix of U101. The file is made up, and we know no tool that writes it.
 
-- **Promise:** FILE-8. A regression of ef17be21 (U101). The file is made up: I know no tool that writes it.
-- **How it shows:** titles like `HeLa_200_2_17`, decoys' ids like `decoy_HeLa_200_2_17`, and `--run HeLa`. 8523efae saves 200, which is right.
-  bb07328e saves 300, of which 100 have q = 0.33. One decoy's id must end in `_1`; otherwise none is left to estimate from.
-- **How often:** every run; nothing in it depends on timing.
-- **Cause:** crates/formats/src/identifications/table.rs:179, `cut_with_titles` drops every held row that is no title, decoys too, before the estimate.
-- **Fix:** if titles confirm any held row, the ids are no ranks, so count the held decoys too (not tried).
-- **0.3.0:** not run.
+## How it showed
+
+The titles were like `HeLa_200_2_17`, and the decoys' ids like `decoy_HeLa_200_2_17`. 300 matches were saved in place of 200, and 100 of them had a q-value of 0.33 (FILE-8).
+
+## Cause
+
+An id that ends in a later rank counts only if it is a spectrum's title. A marked id is none, so those decoys were dropped before the estimate.
+
+## Fix
+
+If any such id is a title, the ids end in no ranks, and the decoys count too.
 
 ## Tests
 
-The probe `pin_with_titles_loses_its_marked_decoys` is expected to fail, and its control to pass.
+`a_pins_decoys_count_although_their_ids_are_marked_titles`, and the probe `pin_with_titles_loses_its_marked_decoys`.

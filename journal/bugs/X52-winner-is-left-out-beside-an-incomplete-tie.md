@@ -1,12 +1,19 @@
-# X52: Percolator's right winner is left out beside an incomplete runner-up with the same q-value
+# X52: Percolator's right winner was left out beside an incomplete runner-up with the same q-value
 
-An independent tester of the last fixes of readers found it. It is open, and no fix has been tried.
+An independent tester of the readers' fixes found it. It was the cost of the fix of [X46](X46-tied-runner-up-is-saved.md).
 
-- **Promise:** FILE-8. A regression of ef17be21 (X46), whose journal entry names it as a cost. The loss is reported, not silent.
-- **How it shows:** LVTDELGEFAK (score 3, true) and LVTNELGEFAK (score 1) share a q-value. 8523efae saves the first, bb07328e neither. Every run.
-- **Cause:** crates/formats/src/identifications/annotated.rs:61, `tie_with`; Percolator's `score` is not read.
-- **0.3.0:** not run.
+## How it showed
+
+LVTDELGEFAK (score 3, true) and LVTNELGEFAK (score 1) shared a q-value. Neither was saved, and both were reported (FILE-8).
+
+## Cause
+
+Percolator's score was not read, so the two tied.
+
+## Fix
+
+The score of Percolator and of mokapot decides between matches of one q-value. It gives no q-values.
 
 ## Tests
 
-The probe `winner_is_left_out_beside_an_incomplete_tie` is expected to fail, and its control to pass.
+`percolators_score_decides_between_matches_of_one_q_value`, and the probe `winner_is_left_out_beside_an_incomplete_tie`.

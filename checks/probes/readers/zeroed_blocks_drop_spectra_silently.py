@@ -19,7 +19,9 @@ def inspect(data):
         file.flush()
         done = subprocess.run([BINARY, "inspect", file.name, "--json"], capture_output=True, text=True)
     found = json.loads(done.stdout.splitlines()[-1])
-    return None if done.returncode or found["problems"] or found.get("warnings") else found["spectra"] or found["matches"]
+    # One of these files has a profile spectrum, and a warning of that shows no hole.
+    warnings = [it for it in found.get("warnings", []) if "profile scans" not in it]
+    return None if done.returncode or found["problems"] or warnings else found["spectra"] or found["matches"]
 
 
 silent = 0

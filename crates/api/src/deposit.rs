@@ -23,6 +23,13 @@ pub struct DepositReceipt {
     /// How many faulty entries were left out because of `skip_invalid=true`.
     #[serde(default)]
     pub skipped: u64,
+    /// How many sound entries were left out, since their q-values or their ions speak against them.
+    /// The warnings say more.
+    #[serde(default)]
+    pub left_out: u64,
+    /// How many entries got their peptide's m/z, since the file's precursor was over 20 ppm from it.
+    #[serde(default)]
+    pub corrected_precursors: u64,
     /// What was wrong with the skipped entries. A very long list is cut short.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<String>,
@@ -35,6 +42,13 @@ pub struct DepositReceipt {
     /// The context that the deposit has.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub context: BTreeMap<String, String>,
+}
+
+impl DepositReceipt {
+    /// The warning for files that are read otherwise today.
+    pub const KEEPS_EARLIER_ENTRIES: &str = "this deposit keeps the entries that an earlier release \
+        read in these files. To withdraw it and deposit them as they are read now, add --replace \
+        (replace=known)";
 }
 
 /// The lab and a majority of the directory have saved this as the deposit's context.

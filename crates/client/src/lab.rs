@@ -46,6 +46,8 @@ pub struct Upload<'a> {
     pub skip_invalid: bool,
     /// If the file was converted from others: the digest of those, in hexadecimal.
     pub sources: Option<&'a str>,
+    /// That of the readers which converted it.
+    pub revision: spectra::Revision,
     /// See [`api::CONVERTED_FROM`].
     pub converted_from: Option<&'a str>,
     /// If it was converted: the marks of all the spectra that it was made from, left out or not.
@@ -69,7 +71,7 @@ impl Upload<'_> {
             ("name", Some(self.name.to_owned())),
             ("skip_invalid", self.skip_invalid.then(|| true.to_string())),
             ("sources", self.sources.map(str::to_owned)),
-            ("revision", self.sources.map(|_| spectra::Revision::CURRENT.0.to_string())),
+            ("revision", self.sources.map(|_| self.revision.0.to_string())),
             ("marks", (!self.marks.is_empty()).then(|| self.marks.len().to_string())),
             ("only_new", self.only_new.then(|| true.to_string())),
             ("new", new.then(|| true.to_string())),

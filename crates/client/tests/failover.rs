@@ -242,6 +242,7 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         file,
         name: "run 7.mgf",
         skip_invalid: false,
+        revision: spectra::Revision::CURRENT,
         sources: None,
         converted_from: None,
         marks: &[],

@@ -1,6 +1,6 @@
 //! How a spectrum was measured, as far as its file says.
 
-/// `None` always means that the file does not say.
+/// `None` always means that the file does not tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Acquisition {
     pub retention_time_s: Option<f64>,
@@ -13,6 +13,24 @@ pub struct Acquisition {
 }
 
 impl Acquisition {
+    /// Most formats cannot say that a spectrum is the raw signal. Its points then lie close together
+    /// in even steps, as centroids do not.
+    pub(crate) fn judge_by_shape(&mut self, mz: &[f64]) {
+        const POINTS: usize = 100;
+        /// An ion trap's step is under 0.1.
+        const WIDEST_STEP: f64 = 0.15;
+        let is_even = |points: &&[f64]| {
+            let (one, next) = (points[1] - points[0], points[2] - points[1]);
+            one > 0.0 && one < WIDEST_STEP && (next - one).abs() <= 0.25 * one
+        };
+        if self.profile.is_none()
+            && let Some(points) = mz.first_chunk::<POINTS>()
+            && 2 * points.windows(3).filter(is_even).count() > POINTS
+        {
+            self.profile = Some(true);
+        }
+    }
+
     /// Thermo's filter line, as in `ITMS + c NSI d Full ms2 445.12@cid35.00`, starts with the analyser.
     pub(crate) fn read_filter_line(&mut self, line: &str) {
         match line.split(' ').next() {

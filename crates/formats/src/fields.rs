@@ -114,6 +114,21 @@ pub(crate) fn marks_a_decoy(text: &[u8], readers: Readers) -> Result<bool, Fault
     }
 }
 
+/// The folded names under which a library gives the q-value of an entry's match or precursor.
+pub(crate) const Q_VALUE: &str = "qvalue psmqvalue egqvalue";
+
+/// Whether a field of a text format has one of those names.
+pub(crate) fn names_a_q_value(key: &[u8]) -> bool {
+    let letters = || key.iter().filter(|it| it.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase);
+    key.last().is_some_and(|it| it.eq_ignore_ascii_case(&b'e'))
+        && Q_VALUE.split(' ').any(|name| letters().eq(name.bytes()))
+}
+
+/// Tools write a negative number or a word where they have none.
+pub(crate) fn q_value(text: &[u8]) -> Option<f64> {
+    number("the q-value", text).ok().filter(|&it| it >= 0.0)
+}
+
 pub(crate) fn is_comment(line: &[u8]) -> bool {
     matches!(line, [b'#' | b';' | b'!' | b'/', ..])
 }

@@ -150,7 +150,7 @@ pub(crate) fn is_of_a_joined_file(line: &[u8]) -> bool {
 
 /// Whether XML goes on in a peak's line, since the file that it was joined to had no last line break.
 pub(crate) fn ends_in_xml(line: &[u8], readers: Readers) -> bool {
-    line.ends_with(b">") && readers == Readers::Current && is_of_a_joined_file(line)
+    line.ends_with(b">") && readers > Readers::Of030 && is_of_a_joined_file(line)
 }
 
 /// It spares most lines the parsing.

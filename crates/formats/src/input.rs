@@ -1,8 +1,8 @@
 //! A file's bytes, gunzipped if need be.
 
-use std::io::{self, Cursor, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 
-use flate2::read::MultiGzDecoder;
+use flate2::bufread::GzDecoder;
 
 use crate::expansion::Expansion;
 use crate::problem::Fault;
@@ -20,8 +20,8 @@ pub(crate) fn open<'a>(
     if !gzipped {
         return Ok(Box::new(source));
     }
-    let decoder = MultiGzDecoder::new(source);
-    Ok(Box::new(Gunzip { decoder, bytes: 0 }))
+    let member = Some(GzDecoder::new(BufReader::with_capacity(32 << 10, source)));
+    Ok(Box::new(Gunzip { member, bytes: 0 }))
 }
 
 struct Stored<R> {
@@ -41,22 +41,47 @@ impl<R: Read> Read for Stored<R> {
 }
 
 struct Gunzip<R> {
-    decoder: MultiGzDecoder<Stored<R>>,
+    /// A file may be several, one after another. There is always one between two reads.
+    member: Option<GzDecoder<BufReader<Stored<R>>>>,
     bytes: u64,
+}
+
+impl<R: Read> Gunzip<R> {
+    fn member(&mut self) -> &mut GzDecoder<BufReader<Stored<R>>> {
+        self.member.as_mut().expect("it is taken only to be replaced")
+    }
+
+    fn decode(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let count = self.member().read(buffer)?;
+            if count > 0 || buffer.is_empty() || has_ended(self.member().get_mut())? {
+                return Ok(count);
+            }
+            self.member = self.member.take().map(|ended| GzDecoder::new(ended.into_inner()));
+        }
+    }
+}
+
+/// Tapes and some archives fill a file's last block with zeros, which `gzip` allows too.
+fn has_ended(rest: &mut impl BufRead) -> io::Result<bool> {
+    if rest.fill_buf()?.first().is_some_and(|&byte| byte != 0) {
+        return Ok(false);
+    }
+    let more = rest.bytes().find(|byte| !matches!(byte, Ok(0))).transpose()?;
+    more.map_or(Ok(true), |_| Err(io::Error::other("more follows a run of zero bytes")))
 }
 
 impl<R: Read> Read for Gunzip<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let outcome = self.decoder.read(buffer);
-        let compressed = self.decoder.get_ref();
+        let outcome = self.decode(buffer);
+        self.bytes += *outcome.as_ref().unwrap_or(&0) as u64;
+        let bytes = self.bytes;
+        let compressed = self.member().get_ref().get_ref();
         let fault = match outcome {
-            Ok(count) => {
-                self.bytes += count as u64;
-                match compressed.expansion.check("the gzip data", self.bytes) {
-                    Ok(()) => return Ok(count),
-                    Err(excess) => excess,
-                }
-            }
+            Ok(count) => match compressed.expansion.check("the gzip data", bytes) {
+                Ok(()) => return Ok(count),
+                Err(excess) => excess,
+            },
             Err(error) if compressed.failed => return Err(error),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Fault::CutOff,
             Err(error) => Fault::Io(format!("the gzip data is damaged ({error}); copy it again")),

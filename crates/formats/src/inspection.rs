@@ -16,6 +16,10 @@ pub struct Inspection {
     /// Those that name a peptide.
     pub annotated: u64,
     pub decoys: u64,
+    /// Entries that a deposit would save at their peptide's m/z, and not at the file's precursor.
+    pub corrected_precursors: u64,
+    /// Sound entries that a deposit would leave out, for their q-values or their ions.
+    pub left_out: u64,
     /// The first thousand, and always the one that stopped the reading.
     pub problems: Vec<Problem>,
     pub problem_count: u64,
@@ -48,6 +52,8 @@ impl Inspection {
             spectra: 0,
             annotated: 0,
             decoys: 0,
+            corrected_precursors: 0,
+            left_out: 0,
             problems: Vec::new(),
             problem_count: 0,
             warnings: Vec::new(),
@@ -61,7 +67,7 @@ impl Inspection {
                 if record.peptide.is_none()
                     && matches!(format, Format::Mgf | Format::MzMl | Format::MzXml)
                 {
-                    record.into_query(format).map(drop)
+                    records.query(record).map(drop)
                 } else {
                     records.library_item(record).map(drop)
                 }
@@ -74,6 +80,11 @@ impl Inspection {
                 }
             }
         }
-        Ok(Self { warnings: records.warnings, ..found })
+        Ok(Self {
+            warnings: records.warnings(),
+            corrected_precursors: records.remarks.corrected_precursors,
+            left_out: records.remarks.left_out(),
+            ..found
+        })
     }
 }

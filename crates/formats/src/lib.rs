@@ -10,7 +10,7 @@
 //! - Memory is bounded whatever the file holds: by one line, by one entry's peaks, and by the
 //!   32 MiB that MSP reads ahead.
 //! - Every spectrum handed out passes `Spectrum::validate`, and every peptide is canonical.
-//! - A library entry's precursor is within 4 Da of its peptide, unless that mass is unknown.
+//! - A library entry's precursor is within 20 ppm of its peptide's m/z, unless that mass is unknown.
 //!
 //! ```
 //! let file = "BEGIN IONS\nPEPMASS=309.15\nCHARGE=2+\nSEQ=PEM(ox)PK\n244.17 80\nEND IONS\n";
@@ -48,6 +48,7 @@ mod readers;
 mod reagents;
 mod record;
 mod reference;
+mod remarks;
 mod sdrf;
 mod sheet;
 #[cfg_attr(target_family = "wasm", path = "without_sqlite.rs")]
@@ -78,5 +79,6 @@ pub use reader::{
     LibraryReader, QueryReader, open, read_library, read_library_as, read_library_in, read_queries,
 };
 pub use readers::Readers;
-pub use record::{LibraryItem, NamedSpectrum, PeptideRules};
+pub use record::{DEFAULT_MAX_Q, LibraryItem, NamedSpectrum, PeptideRules};
+pub use remarks::Remarks;
 pub use sdrf::{ListedContext, Sdrf};

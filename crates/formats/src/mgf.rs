@@ -140,6 +140,7 @@ impl Parser for Mgf<'_> {
             };
             record.note(outcome, Some(number));
         }
+        record.end_peaks(None, self.readers);
         header.finish(&mut record, &self.default_charge);
         Ok(Some(record))
     }
@@ -226,6 +227,8 @@ impl Header {
             record.decoy |= value.split(|&byte| byte == b';').all(|mark| is(mark, "decoy:true"));
         } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
             record.add_decoy_mark(value, self.readers);
+        } else if fields::names_a_q_value(key) {
+            record.q_value = fields::q_value(value);
         } else {
             record.proteins.offer(key, value, self.readers);
         }
@@ -241,7 +244,7 @@ impl Header {
         if self.sequence_lines_differ {
             record.peptide = Some(Err(Fault::SeveralPeptides));
         }
-        if self.readers == Readers::Current {
+        if self.readers > Readers::Of030 {
             record.charge = record.charge.and(self.charge_in_pepmass);
         }
         record.charge = record.charge.or(self.charge_in_pepmass).or(record.peptide_charge());

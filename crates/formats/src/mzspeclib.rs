@@ -28,7 +28,7 @@ enum Section {
     Spectrum,
     Analyte,
     Peaks,
-    /// Interpretations and clusters, which say nothing that a search needs.
+    /// Interpretations and clusters, of which only a q-value is read.
     Other,
 }
 
@@ -54,12 +54,14 @@ struct Attributes {
     proforma: Option<String>,
     stripped_sequence: Option<String>,
     decoy: Option<bool>,
+    q_value: Option<f64>,
     /// What each [`Listing`] makes the entry. The first that is there decides.
     proteins: [Option<Proteins>; 3],
     /// The last "other attribute name" was that of a list of proteins.
     listing_follows: Option<Listing>,
     /// The last "other attribute name" asked whether this is a decoy.
     decoy_flag_follows: bool,
+    q_value_follows: bool,
 }
 
 impl Attributes {
@@ -67,12 +69,12 @@ impl Attributes {
         let kept = &value[..value.len().min(MAX_VALUE_BYTES)];
         let text = || Some(fields::string(kept)).filter(|text| !text.is_empty());
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
-        let (is_current, earlier_mark) = (readers == Readers::Current, self.decoy);
+        let (is_after_030, earlier_mark) = (readers > Readers::Of030, self.decoy);
         match accession {
             b"MS:1003061" => {
                 self.name = text();
                 self.decoy =
-                    self.decoy.max((is_current && value.starts_with(b"DECOY_")).then_some(true));
+                    self.decoy.max((is_after_030 && value.starts_with(b"DECOY_")).then_some(true));
             }
             b"MS:1003063" => self.usi = text(),
             b"MS:1003208" => self.experimental_mz = fields::mass("the precursor m/z", value)?,
@@ -86,12 +88,15 @@ impl Attributes {
             b"MS:1000888" => self.stripped_sequence = text(),
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
             b"MS:1000885" => self.add_proteins(Listing::Accession, value, readers),
-            b"MS:1000886" if is_current => self.add_proteins(Listing::Name, value, readers),
+            b"MS:1000886" if is_after_030 => self.add_proteins(Listing::Name, value, readers),
+            _ if is_q_value_term(accession) => self.q_value = fields::q_value(value),
+            b"MS:1003276" if self.q_value_follows => self.q_value = fields::q_value(value),
             b"MS:1003275" => {
+                self.q_value_follows = fields::names_a_q_value(value);
                 self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy");
                 let listing =
                     if lists_accessions(value) { Listing::OtherAttribute } else { Listing::Name };
-                self.listing_follows = (is_current && lists_proteins(value)).then_some(listing);
+                self.listing_follows = (is_after_030 && lists_proteins(value)).then_some(listing);
             }
             b"MS:1003276" if self.decoy_flag_follows && fields::marks_a_decoy(value, readers)? => {
                 self.decoy = Some(true)
@@ -102,20 +107,20 @@ impl Attributes {
                 }
             }
             _ if is_decoy_term(accession) => {
-                let names_a_kind = is_current && is_decoy_term(value);
+                let names_a_kind = is_after_030 && is_decoy_term(value);
                 self.decoy =
                     Some(value.is_empty() || names_a_kind || fields::marks_a_decoy(value, readers)?)
             }
             _ => {}
         }
         // A decoy may have a second origin, such as "predicted spectrum".
-        self.decoy = self.decoy.max(earlier_mark.filter(|_| is_current));
+        self.decoy = self.decoy.max(earlier_mark.filter(|_| is_after_030));
         Ok(())
     }
 
     fn add_proteins(&mut self, listing: Listing, list: &[u8], readers: Readers) {
         let more = match listing {
-            Listing::Name => Proteins::in_free_text(list),
+            Listing::Name => Proteins::in_free_text(list, readers),
             _ => Proteins::in_library(list, readers),
         };
         let verdict = &mut self.proteins[listing as usize];
@@ -131,6 +136,7 @@ impl Attributes {
         self.theoretical_mz = self.theoretical_mz.or(set.theoretical_mz);
         self.neutral_mass = self.neutral_mass.or(set.neutral_mass);
         self.charge = self.charge.or(set.charge);
+        self.q_value = self.q_value.or(set.q_value);
         self.announced_peaks = self.announced_peaks.or(set.announced_peaks);
         self.proforma = self.proforma.take().or_else(|| set.proforma.clone());
         self.stripped_sequence =
@@ -241,6 +247,7 @@ impl Parser for MzSpecLib<'_> {
         };
         let reached_peaks = open.kind == Section::Peaks;
         self.sets.close(open, &mut entry, &mut record);
+        record.end_peaks(entry.announced_peaks, self.sets.readers);
         let (peaks, announced) = (&record.peaks, entry.announced_peaks);
         let is_short = peaks.is_cut_off(announced) || peaks.breaks_off(announced, &self.lines);
         if at_end_of_file && (!reached_peaks || is_short) {
@@ -253,7 +260,7 @@ impl Parser for MzSpecLib<'_> {
 
 impl Sets {
     fn forget(&mut self) {
-        if self.readers == Readers::Current {
+        if self.readers > Readers::Of030 {
             self.has_forgotten |= !std::mem::take(&mut self.by_name).is_empty();
             self.bytes = 0;
         }
@@ -271,6 +278,9 @@ impl Sets {
             }
             (Section::Peaks, _) => record.peaks.push(line),
             (_, None) if line.text[0].is_ascii_digit() => Err(Fault::Stray(excerpt(line.text))),
+            (Section::Other, Some((term, value))) if is_q_value_term(term) => {
+                open.own.read(term, value, self.readers)
+            }
             (Section::Other, _) | (_, None) => Ok(()),
             (kind, Some((b"MS:1003212", name))) => {
                 if let Some(set) = self.by_name.get(&(kind, name.to_vec())) {
@@ -299,7 +309,7 @@ impl Sets {
 }
 
 fn finish(entry: Attributes, record: &mut Record) {
-    record.usi = entry.usi;
+    (record.usi, record.q_value) = (entry.usi, entry.q_value);
     record.decoy = entry.decoy == Some(true);
     record.add_proteins(entry.proteins.into_iter().flatten().next().unwrap_or(Proteins::Target));
     record.charge = entry.charge.or(record.peptide_charge());
@@ -308,6 +318,11 @@ fn finish(entry: Attributes, record: &mut Record) {
     record.precursor_mz =
         entry.experimental_mz.or(entry.selected_mz).or(entry.theoretical_mz).or(from_mass);
     record.warning = record.peaks.miscount(entry.announced_peaks);
+}
+
+/// "PSM-level q-value", and those of Percolator and MS-GF+.
+fn is_q_value_term(accession: &[u8]) -> bool {
+    matches!(accession, b"MS:1002354" | b"MS:1001491" | b"MS:1002054")
 }
 
 fn is_spectrum_heading(line: &[u8]) -> bool {

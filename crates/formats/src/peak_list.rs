@@ -16,9 +16,12 @@ pub(crate) struct PeakList {
     /// The file's unterminated last line is a peak that looks shortened.
     ragged: bool,
     unterminated: bool,
+    ends_in_digit: bool,
     /// The file ends with a digit of the last intensity, so nothing shows that this is whole.
     pub ends_in_number: bool,
     last_line: u64,
+    /// What follows a line's first pair and looks like more pairs, each with the peaks before it.
+    further: Vec<(usize, f64, f64)>,
 }
 
 impl PeakList {
@@ -32,6 +35,7 @@ impl PeakList {
     pub fn push(&mut self, line: &Line<'_>) -> Result<(), Fault> {
         let mut rest = line.text;
         (self.unterminated, self.last_line) = (!line.terminated, line.number);
+        self.ends_in_digit = line.untrimmed.last().is_some_and(u8::is_ascii_digit);
         loop {
             self.listed += 1;
             let Some((mz, intensity, tail)) = pair(rest) else {
@@ -51,6 +55,7 @@ impl PeakList {
                     rest = more.trim_ascii_start();
                 }
                 _ => {
+                    self.note_further_pairs(tail);
                     self.note_ending(tail, line.terminated);
                     self.ends_in_number =
                         !line.terminated && tail.is_empty() && line.untrimmed.ends_with(line.text);
@@ -58,6 +63,44 @@ impl PeakList {
                 }
             }
         }
+    }
+
+    /// Keeps the rest of a line, if it is pairs of numbers with at most a quoted annotation after each.
+    #[inline]
+    fn note_further_pairs(&mut self, tail: &[u8]) {
+        let (before, mut rest) = (self.further.len(), after_annotation(tail));
+        while !rest.is_empty() {
+            match pair(rest).filter(|it| it.0.is_finite() && it.1.is_finite()) {
+                Some((mz, intensity, tail)) if self.further.len() <= MAX_PEAKS => {
+                    self.further.push((self.mz.len(), mz, intensity));
+                    rest = after_annotation(tail);
+                }
+                _ => return self.further.truncate(before),
+            }
+        }
+    }
+
+    /// For after the last line. Further numbers on the lines are peaks if the count that was
+    /// `announced` says so. Where that says nothing, they are if the masses then ascend.
+    pub fn take_further_pairs(&mut self, announced: Option<usize>) -> Result<(), Fault> {
+        if self.further.is_empty() || announced == Some(self.listed) {
+            return Ok(());
+        }
+        let further = std::mem::take(&mut self.further);
+        let first = self.mz.iter().zip(&self.intensity).zip(1..).map(|((&a, &b), at)| (at, a, b));
+        let mut all = Vec::from_iter(first.chain(further.iter().copied()));
+        all.sort_by_key(|peak| peak.0);
+        if announced != Some(all.len()) && !all.is_sorted_by(|a, b| a.1 < b.1) {
+            return Ok(());
+        }
+        if all.len() > MAX_PEAKS {
+            return Err(Fault::TooManyPeaks);
+        }
+        self.listed += further.len();
+        self.ends_in_number |= self.unterminated && self.ends_in_digit;
+        self.ragged &= !self.ends_in_number;
+        (self.mz, self.intensity) = all.into_iter().map(|(_, mz, height)| (mz, height)).unzip();
+        Ok(())
     }
 
     /// Adds the coming lines for as long as they are two plain decimals. Any other is left for `push`.
@@ -129,6 +172,16 @@ fn plain_line(text: &[u8]) -> Option<(f64, f64, usize)> {
     };
     let is_plain = matches!(text[gap], b' ' | b'\t') && mz.is_finite() && intensity.is_finite();
     is_plain.then_some((mz, intensity, end + line_break))
+}
+
+#[inline]
+fn after_annotation(text: &[u8]) -> &[u8] {
+    let rest = match text {
+        [b'"', quoted @ ..] if let Some(end) = memchr::memchr(b'"', quoted) => &quoted[end + 1..],
+        _ => text,
+    };
+    let rest = rest.trim_ascii_start();
+    rest.strip_prefix(b";").unwrap_or(rest).trim_ascii_start()
 }
 
 #[inline]

@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use crate::advice;
-use crate::peptide::{Mismatch, PeptideError};
+use crate::peptide::{Mismatch, PeptideError, Rival};
 
 /// Room for a profile spectrum, in 16 MB.
 pub(crate) const MAX_PEAKS: usize = 1_000_000;
@@ -114,6 +114,12 @@ pub(crate) enum Fault {
          each modification as a Unimod name or a mass"
     )]
     HiddenMass(String),
+    #[error("\"{0}\" has no known residue, so it names no peptide; give its sequence")]
+    NoKnownResidue(String),
+    #[error(
+        "\"{peptide}\" is left out: its precursor and its ions show {rival}. Write that into the peptide"
+    )]
+    OtherForm { peptide: String, rival: Rival },
     #[error(
         "\"{peptide}\" weighs {own:.3} Da, but {calculated:.3} Da to the search engine, so the table \
          leaves out a modification or names it wrongly. Write it into the peptide, or into FragPipe's \

@@ -69,7 +69,7 @@ impl ProteinFields {
     }
 
     pub fn add(&mut self, key: &[u8], list: &[u8], readers: Readers) {
-        let shows_targets = readers == Readers::Current
+        let shows_targets = readers > Readers::Of030
             && !is_called(key, NAME)
             && list.iter().any(u8::is_ascii_alphabetic)
             && !PLACEHOLDERS.iter().any(|word| is_called(list, word));
@@ -86,16 +86,15 @@ impl ProteinFields {
         first.get_or_insert_with(|| Listing {
             key: key.to_vec(),
             list: list.to_vec(),
-            has_plain_names: readers == Readers::Current
+            has_plain_names: readers > Readers::Of030
                 && is_called(key, NAME)
-                && Proteins::in_free_text(list) == Proteins::Target,
+                && Proteins::in_free_text(list, readers) == Proteins::Target,
         });
     }
 
     /// Takes any field of a text format, of which 0.3.0 knew one name.
     pub fn offer(&mut self, key: &[u8], value: &[u8], readers: Readers) {
-        if lists_proteins(key)
-            && (readers == Readers::Current || key.eq_ignore_ascii_case(b"protein"))
+        if lists_proteins(key) && (readers > Readers::Of030 || key.eq_ignore_ascii_case(b"protein"))
         {
             self.add(key, value, readers);
         }

@@ -19,7 +19,7 @@ pub(crate) enum Proteins {
 
 impl Proteins {
     /// Each of `names` is one protein.
-    pub fn of<'a>(names: impl Iterator<Item = &'a str>, is_decoy: fn(&str) -> bool) -> Self {
+    pub fn of<'a>(names: impl Iterator<Item = &'a str>, is_decoy: impl Fn(&str) -> bool) -> Self {
         let names = names.map(str::trim).filter(|name| !name.is_empty());
         let verdicts = names.map(|name| if is_decoy(name) { Self::Decoy } else { Self::Target });
         verdicts.min().unwrap_or(Self::Target)
@@ -27,17 +27,17 @@ impl Proteins {
 
     pub fn in_library(list: &[u8], readers: Readers) -> Self {
         match readers {
-            Readers::Current => Self::in_field(list, is_decoy_in_library),
             Readers::Of030 => Self::in_field(list, has_decoy_prefix),
+            _ => Self::in_field(list, |name| is_decoy_in_library(name, readers)),
         }
     }
 
     /// For a field of proteins' names, as against their accessions.
-    pub fn in_free_text(list: &[u8]) -> Self {
-        Self::in_field(list, |name| is_decoy_in_library(name) && !reads_as_a_name(name))
+    pub fn in_free_text(list: &[u8], readers: Readers) -> Self {
+        Self::in_field(list, |name| is_decoy_in_library(name, readers) && !reads_as_a_name(name))
     }
 
-    fn in_field(list: &[u8], is_decoy: fn(&str) -> bool) -> Self {
+    fn in_field(list: &[u8], is_decoy: impl Fn(&str) -> bool) -> Self {
         let list = String::from_utf8_lossy(list);
         // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
         let separators = [',', ';', '/'];
@@ -47,7 +47,7 @@ impl Proteins {
     }
 
     /// A separator may also stand in a protein's description, or in brackets. A tab does not.
-    pub fn in_list(list: &str, separators: &[char], is_decoy: fn(&str) -> bool) -> Self {
+    pub fn in_list(list: &str, separators: &[char], is_decoy: impl Fn(&str) -> bool) -> Self {
         let (mut verdict, mut is_described, mut open_brackets) = (None, false, 0);
         // No tool parts described proteins with slashes, but descriptions have them: `MEK1/MEK2`.
         let mut follows_slash = false;
@@ -83,13 +83,15 @@ fn may_be_accession(word: &str) -> bool {
 }
 
 /// For search engines' tables, which nearly all have decoys.
-pub(crate) fn is_decoy_protein(name: &str) -> bool {
-    has_clear_mark(name) || accession_of(name).to_ascii_lowercase().ends_with("_rev")
+pub(crate) fn is_decoy_protein(name: &str, readers: Readers) -> bool {
+    has_clear_mark(name)
+        || has_marked_accession(name, readers)
+        || accession_of(name).to_ascii_lowercase().ends_with("_rev")
 }
 
 /// Most libraries have no decoys, and any strain's Rev protein may be written like `HXB2_Rev`. So
 /// here that ending counts only where it was added to one of UniProt's names.
-fn is_decoy_in_library(name: &str) -> bool {
+fn is_decoy_in_library(name: &str, readers: Readers) -> bool {
     let is_uniprots = |rest: &str| match (rest.rsplit_once('|'), rest.as_bytes()) {
         (Some((_, entry_name)), _) => {
             (rest.starts_with("sp|") || rest.starts_with("tr|")) && entry_name.contains('_')
@@ -100,7 +102,20 @@ fn is_decoy_in_library(name: &str) -> bool {
         _ => false,
     };
     let mut rests = ["_rev", "_REV"].iter().filter_map(|it| accession_of(name).strip_suffix(it));
-    has_clear_mark(name) || rests.any(is_uniprots)
+    has_clear_mark(name) || has_marked_accession(name, readers) || rests.any(is_uniprots)
+}
+
+/// What follows the tag of a database, as `P02769` does in `sp|P02769|ALBU_BOVIN`.
+pub(crate) fn inner_accession(name: &str, readers: Readers) -> Option<&str> {
+    let mut parts = accession_of(name).split('|');
+    let is_tag = |tag: &&str| !tag.is_empty() && tag.bytes().all(|it| it.is_ascii_lowercase());
+    parts.next().filter(is_tag).and(parts.next()).filter(|_| readers > Readers::Of040)
+}
+
+/// SearchGUI marks a decoy there.
+fn has_marked_accession(name: &str, readers: Readers) -> bool {
+    let is_marked = |it| is_decoy_in_library(it, readers) && !reads_as_a_name(it);
+    inner_accession(name, readers).is_some_and(is_marked)
 }
 
 fn has_clear_mark(name: &str) -> bool {

@@ -9,12 +9,11 @@ use spectra::Revision;
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::readers::Readers;
-use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
+use crate::record::{DEFAULT_MAX_Q, LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
+use crate::remarks::Remarks;
 use crate::{
     Format, advice, mgf, msp, mzml, mzspeclib, mzxml, sqlite, transitions, unfinished_database,
 };
-
-const MAX_WARNINGS: usize = 100;
 
 /// Opens a file for any of the readers. For a vendor's folder, the error says how to convert it.
 pub fn open(path: &Path) -> Result<File, FileError> {
@@ -80,15 +79,19 @@ impl QueryReader<'_> {
         self.0.format
     }
 
-    /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
-    pub fn warnings(&self) -> &[Problem] {
-        &self.0.warnings
+    /// The oddities so far in entries that were read all the same, such as a wrong peak count.
+    pub fn warnings(&self) -> Vec<Problem> {
+        self.0.warnings()
     }
 }
 
 impl<'a> LibraryReader<'a> {
     fn of(records: Records<'a>) -> Self {
-        Self { records, read_alike_since: Revision::FIRST }
+        let is_current = records.rules.readers == Readers::Current;
+        Self {
+            records,
+            read_alike_since: if is_current { Revision::CURRENT } else { Revision::FIRST },
+        }
     }
 
     pub fn with_rules(mut self, rules: PeptideRules) -> Self {
@@ -100,13 +103,24 @@ impl<'a> LibraryReader<'a> {
         self.records.format
     }
 
-    /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
-    pub fn warnings(&self) -> &[Problem] {
-        &self.records.warnings
+    /// Leaves out the entries whose own q-value is above this, in place of [`DEFAULT_MAX_Q`].
+    pub fn with_max_q(mut self, max_q: Option<f64>) -> Self {
+        self.records.max_q = max_q;
+        self
+    }
+
+    /// The oddities so far, such as a wrong peak count, and the sound entries that were left out.
+    pub fn warnings(&self) -> Vec<Problem> {
+        self.records.warnings()
+    }
+
+    pub fn remarks(&self) -> &Remarks {
+        &self.records.remarks
     }
 
     /// For after the last item. If this revision or a later one found as many entries in the file,
-    /// then it found the very same. Deposits that have a digest of their entries need no such proof.
+    /// then it found the very same. Deposits that have a digest of their entries need no such proof,
+    /// so only the earlier [`Readers`] give one.
     pub fn read_alike_since(&self) -> Revision {
         self.read_alike_since
     }
@@ -116,7 +130,7 @@ impl Iterator for QueryReader<'_> {
     type Item = Result<NamedSpectrum, Problem>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let query = self.0.next()?.and_then(|record| record.into_query(self.0.format));
+        let query = self.0.next()?.and_then(|record| self.0.query(record));
         Some(query.map_err(|finding| finding.in_file(&self.0.file)))
     }
 }
@@ -125,31 +139,35 @@ impl Iterator for LibraryReader<'_> {
     type Item = Result<LibraryItem, Problem>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let record = self.records.next()?;
-        let is_read_anew = record.as_ref().is_ok_and(|record| {
-            record.is_read_anew || record.sound_peptide().is_some_and(|it| it.is_read_anew)
-        });
-        let is_verbatim = self.records.format == Format::Mgf
-            && record.as_ref().is_ok_and(|record| record.is_verbatim);
-        let item = record.and_then(|record| self.records.library_item(record));
-        let since = match &item {
-            _ if is_read_anew => Revision::CURRENT,
-            // The first revision differed only in how it understood modifications, and in what it left out.
-            Ok(LibraryItem::Entry(entry)) if is_verbatim || !entry.peptide.contains('[') => {
-                Revision::FIRST
-            }
-            _ => Revision::SECOND,
-        };
-        self.read_alike_since = self.read_alike_since.max(since);
-        Some(item.map_err(|finding| finding.in_file(&self.records.file)))
+        loop {
+            let record = self.records.next()?;
+            let is_read_anew = record.as_ref().is_ok_and(|record| {
+                record.is_read_anew || record.sound_peptide().is_some_and(|it| it.is_read_anew)
+            });
+            let is_verbatim = self.records.format == Format::Mgf
+                && record.as_ref().is_ok_and(|record| record.is_verbatim);
+            let item = record.and_then(|record| self.records.library_item(record)).transpose();
+            let Some(item) = item else { continue };
+            let since = match &item {
+                _ if is_read_anew => Revision::CURRENT,
+                // The first revision differed only in how it understood modifications, and in what it left out.
+                Ok(LibraryItem::Entry(entry)) if is_verbatim || !entry.peptide.contains('[') => {
+                    Revision::FIRST
+                }
+                _ => Revision::SECOND,
+            };
+            self.read_alike_since = self.read_alike_since.max(since);
+            return Some(item.map_err(|finding| finding.in_file(&self.records.file)));
+        }
     }
 }
 
 pub(crate) struct Records<'a> {
     pub file: String,
     pub format: Format,
-    pub warnings: Vec<Problem>,
+    pub remarks: Remarks,
     pub rules: PeptideRules,
+    pub max_q: Option<f64>,
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
@@ -181,8 +199,15 @@ impl<'a> Records<'a> {
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines, readers)),
             Format::Transitions => Box::new(transitions::Transitions::open(lines, file, readers)?),
         };
-        let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
-        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0 })
+        Ok(Self {
+            file: file.to_owned(),
+            format,
+            remarks: Remarks::default(),
+            rules: PeptideRules { readers, ..PeptideRules::default() },
+            max_q: Some(DEFAULT_MAX_Q),
+            parser: Some(parser),
+            next_index: 0,
+        })
     }
 
     pub fn set_rules(&mut self, rules: PeptideRules) {
@@ -191,15 +216,33 @@ impl<'a> Records<'a> {
         {
             parser.count_sites_from_zero();
         }
-        self.rules = rules;
+        self.rules = PeptideRules { readers: self.rules.readers, ..rules };
     }
 
-    pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
-        record.into_library_item(self.format, &self.rules, |warning| {
-            if self.warnings.len() < MAX_WARNINGS {
-                self.warnings.push(warning.in_file(&self.file));
-            }
-        })
+    pub fn query(&mut self, record: Record) -> Result<NamedSpectrum, Finding> {
+        self.remarks.note_profile(record.acquisition);
+        record.into_query(self.format)
+    }
+
+    /// Nothing for a sound entry that is left out all the same.
+    pub fn library_item(&mut self, record: Record) -> Result<Option<LibraryItem>, Finding> {
+        let Self { file, format, rules, max_q, remarks, .. } = self;
+        let is_above_cut =
+            record.q_value.zip(*max_q).is_some_and(|(q_value, max_q)| q_value > max_q);
+        if is_above_cut
+            && !record.decoy
+            && record.may_be_cut.is_none()
+            && rules.readers > Readers::Of040
+        {
+            remarks.above_max_q += 1;
+            return Ok(None);
+        }
+        remarks.note_profile(record.acquisition);
+        record.into_library_item(*format, rules, file, remarks)
+    }
+
+    pub fn warnings(&self) -> Vec<Problem> {
+        self.remarks.warnings(&self.file)
     }
 }
 
@@ -221,11 +264,10 @@ impl Iterator for Records<'_> {
                     record.warning.get_or_insert(Fault::EndMayBeCut);
                     record.may_be_cut.get_or_insert(Fault::EndMayBeCut);
                 }
-                if let Some(warning) = &record.warning
-                    && self.warnings.len() < MAX_WARNINGS
-                {
-                    self.warnings.push(record.finding(warning.clone()).in_file(&self.file));
+                if let Some(warning) = &record.warning {
+                    self.remarks.list(&self.file, || record.finding(warning.clone()));
                 }
+                record.acquisition.judge_by_shape(&record.peaks.mz);
             }
             Some(Err(finding)) if !finding.fault.ends_reading() => {}
             _ => self.parser = None,

@@ -5,14 +5,18 @@ use spectra::{Entry, Spectrum};
 use crate::fields::Charge;
 use crate::numbered_names::NumberedName;
 use crate::peak_list::PeakList;
-use crate::peptide::{FixedModification, Peptide, PeptideError};
+use crate::peptide::{FixedModification, Peptide, PeptideError, Rival};
 use crate::problem::{Fault, Finding};
 use crate::protein_fields::ProteinFields;
 use crate::proteins::Proteins;
 use crate::readers::Readers;
 use crate::reference::labelled_scan;
+use crate::remarks::Remarks;
 use crate::text::excerpt;
 use crate::{Acquisition, Format};
+
+/// The cut for the matches of a run and the entries of a library, unless the curator names another.
+pub const DEFAULT_MAX_Q: f64 = 0.01;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct NamedSpectrum {
@@ -46,7 +50,7 @@ pub struct PeptideRules {
     pub fixed: Vec<FixedModification>,
     /// Reads `TMT` as TMT6plex, and adds to the N-terminus what the precursor proves it to lack.
     pub is_massive_kb: bool,
-    /// Whose way of placing those labels is taken.
+    /// A library that is open keeps the readers that it was opened with.
     pub readers: Readers,
     /// Takes a peptide whatever its precursor.
     #[cfg(feature = "any-mass")]
@@ -92,6 +96,8 @@ pub(crate) struct Record {
     /// `None` when the entry names no peptide. A fault here does not matter to a query.
     pub peptide: Option<Result<Peptide, Fault>>,
     pub usi: Option<String>,
+    /// Of the match that the entry was made from.
+    pub q_value: Option<f64>,
     pub decoy: bool,
     pub may_be_decoy: bool,
     /// A decoy mark that was not understood. The entry can be searched, but not deposited.
@@ -134,6 +140,14 @@ impl Record {
             None => self.peptide = Some(parsed),
             Some(earlier) if *earlier == parsed => {}
             Some(_) => self.peptide = Some(Err(Fault::SeveralPeptides)),
+        }
+    }
+
+    /// For after the last line of its peaks.
+    pub fn end_peaks(&mut self, announced: Option<usize>, readers: Readers) {
+        if readers > Readers::Of040 {
+            let outcome = self.peaks.take_further_pairs(announced);
+            self.note(outcome, None);
         }
     }
 
@@ -213,20 +227,21 @@ impl Record {
         })
     }
 
-    /// `warn` hears of an entry that is taken although its mass cannot be checked.
+    /// Nothing if its ions show another form of its peptide.
     pub fn into_library_item(
         mut self,
         format: Format,
         rules: &PeptideRules,
-        warn: impl FnOnce(Finding),
-    ) -> Result<LibraryItem, Finding> {
+        file: &str,
+        remarks: &mut Remarks,
+    ) -> Result<Option<LibraryItem>, Finding> {
         let index = self.index;
         // A decoy too, since the entries that were to follow it are lost.
         if let Some(fault) = self.may_be_cut.take() {
             return Err(self.finding(fault));
         }
         if self.decoy {
-            return Ok(LibraryItem::Decoy { index });
+            return Ok(Some(LibraryItem::Decoy { index }));
         }
         if let Some(fault) = self.unclear_mark.take() {
             return Err(self.finding(fault));
@@ -234,10 +249,13 @@ impl Record {
         if self.may_be_decoy {
             return Err(self.finding(Fault::MayBeDecoy));
         }
-        let spectrum = self.take_spectrum(format)?;
+        let mut spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
-        let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
+        let peptide = peptide.map_err(|fault| self.finding(fault))?;
         let charge = spectrum.charge.ok_or_else(|| self.finding(Fault::NoSingleCharge))?;
+        let peptide =
+            peptide.best_reading(|it| it.miss(spectrum.precursor_mz, charge, &rules.fixed));
+        let peptide = peptide.with_fixed(&rules.fixed);
         let peptide = peptide.and_then(|it| match rules.is_massive_kb {
             true => it.with_proven_tags(spectrum.precursor_mz, charge, rules.readers),
             false => Ok(it),
@@ -246,17 +264,37 @@ impl Record {
         if self.usi.as_ref().is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES) {
             return Err(self.finding(Fault::LongUsi));
         }
-        if peptide.has_hidden_mass() {
-            warn(self.finding(Fault::HiddenMass(excerpt(peptide.proforma()))));
-        } else if rules.checks_masses()
-            && let Some(mismatch) = peptide.mismatch(spectrum.precursor_mz, charge)
-        {
-            return Err(
-                self.finding(Fault::Mass { peptide: excerpt(peptide.proforma()), mismatch })
-            );
+        let name = || excerpt(peptide.proforma());
+        let is_current = rules.readers > Readers::Of040;
+        if is_current && !peptide.has_known_residue() {
+            return Err(self.finding(Fault::NoKnownResidue(name())));
+        } else if peptide.has_hidden_mass() {
+            remarks.list(file, || self.finding(Fault::HiddenMass(name())));
+        } else if rules.checks_masses() {
+            if let Some(mismatch) = peptide.mismatch(spectrum.precursor_mz, charge) {
+                return Err(self.finding(Fault::Mass { peptide: name(), mismatch }));
+            }
+            if is_current
+                && let Some(own_mz) = peptide.mz_in_place_of(spectrum.precursor_mz, charge)
+            {
+                if let Some(rival) = Rival::in_entry(&peptide, &spectrum, charge) {
+                    remarks.other_forms += 1;
+                    remarks
+                        .list(file, || self.finding(Fault::OtherForm { peptide: name(), rival }));
+                    return Ok(None);
+                }
+                remarks.corrected_precursors += 1;
+                spectrum.precursor_mz = own_mz;
+                spectrum.validate().map_err(|invalid| self.finding(invalid.into()))?;
+            }
         }
         let usi = self.usi.filter(|usi| !usi.is_empty());
-        Ok(LibraryItem::Entry(Entry { index, peptide: peptide.into_proforma(), usi, spectrum }))
+        Ok(Some(LibraryItem::Entry(Entry {
+            index,
+            peptide: peptide.into_proforma(),
+            usi,
+            spectrum,
+        })))
     }
 
     fn take_spectrum(&mut self, format: Format) -> Result<Spectrum, Finding> {

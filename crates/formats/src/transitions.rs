@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crate::fields::Charge;
+use crate::fields::{Charge, Q_VALUE};
 use crate::format::{FRAGMENT, PRECURSOR, ends_in_xml, heads_transitions};
 use crate::lines::Lines;
 use crate::peptide::{Peptide, SiteList};
@@ -42,6 +42,7 @@ struct Columns {
     peptides: Vec<usize>,
     charge: Option<usize>,
     decoy: Option<usize>,
+    q_value: Option<usize>,
     proteins: Vec<usize>,
     naming: [Option<usize>; 3],
     last: usize,
@@ -69,7 +70,7 @@ pub(crate) struct Transitions<'a> {
 
 impl<'a> Transitions<'a> {
     pub fn open(lines: Lines<'a>, file: &str, readers: Readers) -> Result<Self, FileError> {
-        let is_current = readers == Readers::Current;
+        let is_after_030 = readers > Readers::Of030;
         let opened = Sheet::open(lines, heads_transitions, |line| line.column(PRECURSOR).is_some());
         let lacks = |column: &str| FileError::Unreadable {
             file: file.to_owned(),
@@ -79,11 +80,11 @@ impl<'a> Transitions<'a> {
             Opened::Sheet(sheet) => sheet,
             Opened::NoHeader(_) => return Err(lacks("header")),
         };
-        (sheet.readers, sheet.may_overflow) = (readers, !is_current);
+        (sheet.readers, sheet.may_overflow) = (readers, !is_after_030);
         let header = &sheet.header;
         let required = |names, called| header.column(names).map(Some).ok_or_else(|| lacks(called));
         let first_peptide = required(PEPTIDE, "column ModifiedPeptide")?;
-        let (peptides, proteins) = if is_current {
+        let (peptides, proteins) = if is_after_030 {
             let is_listed = |column: &usize| lists_proteins(header.folded[*column].as_bytes());
             let proteins = (0..header.folded.len()).filter(is_listed).take(MAX_PROTEIN_COLUMNS);
             (
@@ -102,6 +103,7 @@ impl<'a> Transitions<'a> {
             peptides,
             charge: required("precursorcharge", "column PrecursorCharge")?,
             decoy: header.column("decoy isdecoy"),
+            q_value: header.column(Q_VALUE).filter(|_| readers > Readers::Of040),
             proteins,
             naming: NAMING.map(|names| header.column(names)),
             last: header.folded.len() - 1,
@@ -242,10 +244,11 @@ impl Columns {
                 }
                 let is_named_so =
                     row.bytes(self.naming[0]).is_some_and(|it| it.starts_with(b"DECOY_"));
-                record.decoy = is_named_so && self.readers == Readers::Current;
+                record.decoy = is_named_so && self.readers > Readers::Of030;
             }
             _ => return Err(Fault::Cell(row.complaint(self.decoy, "is neither 0 nor 1"))),
         }
+        record.q_value = row.number(self.q_value).map_err(Fault::Cell)?;
         record.precursor_mz = row.number(self.precursor).map_err(Fault::Cell)?;
         record.charge = Charge::parse(row.bytes(self.charge).unwrap_or_default())?;
         Ok(())

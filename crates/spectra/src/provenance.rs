@@ -20,7 +20,7 @@ impl Revision {
     pub const FIRST: Revision = Revision(1);
     /// That of 0.2.0, the last to record neither a digest of the entries nor a run's sources.
     pub const SECOND: Revision = Revision(2);
-    pub const CURRENT: Revision = Revision(4);
+    pub const CURRENT: Revision = Revision(5);
 
     /// How a lab's warning about the deposits of earlier revisions begins.
     pub const WARNING: &str = "an earlier release may have misread some deposits";

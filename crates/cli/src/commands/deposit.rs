@@ -52,8 +52,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let (None, Some(flags)) = (&arguments.identifications, arguments.selection.flags_for_runs())
     {
         bail!(
-            "{flags} cannot be used without --identifications. A library is deposited whole, but \
-             for its decoys, so take unwanted entries out of the file first"
+            "{flags} cannot be used without --identifications, since a library is read by its format"
         );
     }
     arguments.selection.table.run = arguments.run.take();

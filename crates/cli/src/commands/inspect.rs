@@ -5,12 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use client::report::printable;
-use formats::{FileError, Identifications, Inspection, Problem, Summary};
+use formats::{DEFAULT_MAX_Q, FileError, Identifications, Inspection, Problem, Summary};
 use serde_json::json;
 
 use crate::depositor::FixedModifications;
-
-const USUAL_MAX_Q: f64 = 0.01;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,7 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// With the usual cut, if one can be made.
 fn summarise(file: &Path) -> Result<Summary, FileError> {
     let read = |max_q| Identifications::read(formats::open(file)?, &file.to_string_lossy(), max_q);
-    Ok(read(Some(USUAL_MAX_Q)).or_else(|_| read(None))?.summary().clone())
+    Ok(read(Some(DEFAULT_MAX_Q)).or_else(|_| read(None))?.summary().clone())
 }
 
 fn print_identifications(arguments: &Arguments, summary: &Summary) {
@@ -82,7 +80,7 @@ fn print_identifications(arguments: &Arguments, summary: &Summary) {
     println!("q-values     {confidence}");
     if let Some(lowest_q) = lowest_q {
         println!(
-            "passing      {passing} at a q-value of {USUAL_MAX_Q}; the lowest is {lowest_q:.4}"
+            "passing      {passing} at a q-value of {DEFAULT_MAX_Q}; the lowest is {lowest_q:.4}"
         );
     }
     println!("It holds no spectra. Deposit its run, and give this file with --identifications.");
@@ -95,6 +93,8 @@ fn as_json(inspection: &Inspection) -> serde_json::Value {
         "spectra": inspection.spectra,
         "annotated": inspection.annotated,
         "decoys": inspection.decoys,
+        "corrected_precursors": inspection.corrected_precursors,
+        "left_out": inspection.left_out,
         "problems": lines(&inspection.problems),
         "problem_count": inspection.problem_count,
         "warnings": lines(&inspection.warnings),
@@ -108,6 +108,12 @@ fn print_summary(arguments: &Arguments, inspection: &Inspection) {
     println!("MS2 spectra  {}", inspection.spectra);
     println!("annotated    {}", inspection.annotated);
     println!("decoys       {}", inspection.decoys);
+    if inspection.corrected_precursors > 0 {
+        println!(
+            "precursors   {} get their peptide's m/z in a deposit",
+            inspection.corrected_precursors
+        );
+    }
     println!("problems     {}", inspection.problem_count);
     for problem in &inspection.problems {
         println!("  {problem}");

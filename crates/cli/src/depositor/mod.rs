@@ -1,11 +1,10 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
 mod context_flags;
-mod library;
+mod conversion;
 mod sources;
 mod table_flags;
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
@@ -16,21 +15,18 @@ use api::{Answer, ContextFields, DepositReceipt, Question};
 use client::report::printable;
 use client::{Lab, Upload};
 use formats::{
-    FileError, Format, Identifications, LibraryItem, PeptideRules, Problem, Readers, Summary,
-    TableRules, open,
+    DEFAULT_MAX_Q, FileError, Format, LibraryItem, PeptideRules, Problem, Readers, TableRules, open,
 };
 use time::PrimitiveDateTime;
 use time::format_description::well_known::Iso8601;
 use tokio::runtime::Runtime;
 
 pub use self::context_flags::{ContextFlags, ContextSource};
-use self::library::Library;
+use self::conversion::{Conversion, Input, cuts_otherwise};
 use self::sources::Spelt;
 use self::table_flags::TableFlags;
 use crate::connection::Connection;
 use crate::output::{say, warn};
-
-const DEFAULT_MAX_Q: f64 = 0.01;
 
 #[derive(clap::Args)]
 pub struct LabChoice {
@@ -84,8 +80,8 @@ pub struct Selection {
     // journal/file-formats.md.
     #[arg(long)]
     skip_invalid: bool,
-    /// Of a run with identifications, deposit only those with a q-value of at most this. Where the
-    /// file has no q-values, they are estimated from its probabilities or its decoys [default: 0.01].
+    /// Deposit only the matches of a run, and the entries of a library, with a q-value of at most
+    /// this. Where a run's table has none, they are estimated from its probabilities or its decoys [default: 0.01].
     #[arg(long, value_name = "Q")]
     max_q: Option<f64>,
     /// Make no q-value cut, because the identifications have been filtered already.
@@ -114,11 +110,10 @@ impl Selection {
         Ok((!self.prefiltered).then_some(max_q))
     }
 
-    /// Names the given flags that cannot be obeyed for a library. `--prefiltered` and
-    /// `--skip-ion-check` are not among them, since they ask for what a library gets anyway.
+    /// Names the given flags that cannot be obeyed for a library.
     pub fn flags_for_runs(&self) -> Option<String> {
-        let flags = self.max_q.map(|_| "--max-q").into_iter().chain(self.table.flags_for_runs());
-        Some(Vec::from_iter(flags).join(" and ")).filter(|flags| !flags.is_empty())
+        Some(Vec::from_iter(self.table.flags_for_runs()).join(" and "))
+            .filter(|flags| !flags.is_empty())
     }
 
     pub fn table_rules(&self) -> anyhow::Result<TableRules> {
@@ -151,9 +146,16 @@ impl Selection {
                 "warning: {name} is a library, so it is read without {flags}"
             )));
         }
-        let changes_entries = !fixed_modification.is_empty() || preset.is_some() || self.no_usi;
+        let (spectra, max_q) = (Input::open(path)?, self.max_q()?);
+        let has_own_cut = match identifications {
+            Some(_) => max_q.is_some(),
+            None => max_q != Some(DEFAULT_MAX_Q) && cuts_otherwise(&spectra, &name, max_q)?,
+        };
+        let changes_entries =
+            !fixed_modification.is_empty() || preset.is_some() || self.no_usi || has_own_cut;
         if identifications.is_none() && !changes_entries {
-            let (file, skip_invalid) = (open(path)?, self.skip_invalid);
+            spectra.rewound()?;
+            let (file, skip_invalid) = (spectra.file, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());
             return Ok(Prepared {
                 file,
@@ -161,7 +163,7 @@ impl Selection {
                 skip_invalid,
                 sources: None,
                 converted_from: None,
-                library: None,
+                conversion: None,
                 marks: Vec::new(),
                 only_new: false,
                 seen: None,
@@ -172,14 +174,16 @@ impl Selection {
             });
         }
         let table = identifications.map(Input::open).transpose()?;
-        let spectra = Input::open(path)?;
-        Ok(Prepared { context, ..self.rewrite(&spectra, &name, table.as_ref())? })
+        let conversion = Conversion { spectra, table, rules: self.table_rules()? };
+        Ok(Prepared { context, ..self.rewrite(conversion, &name, has_own_cut)? })
     }
 
     /// The flags that say which of the files' data is deposited, and so count among its sources.
     /// One that says how to read the files does not, since a later release may need it.
-    fn choices(&self, has_table: bool) -> anyhow::Result<Vec<String>> {
-        let max_q = self.max_q()?.filter(|_| has_table).map(|max_q| format!("max-q={max_q}"));
+    fn choices(&self, has_own_cut: bool) -> anyhow::Result<Vec<String>> {
+        let max_q =
+            self.max_q()?.map_or("prefiltered".to_owned(), |max_q| format!("max-q={max_q}"));
+        let max_q = has_own_cut.then_some(max_q);
         let fixed = self.fixed.fixed_modification.iter().map(|it| format!("fixed={}", it.text));
         let run = self.table.run.iter().map(|run| format!("run={run}"));
         let no_usi = self.no_usi.then(|| "no-usi".to_owned());
@@ -189,29 +193,22 @@ impl Selection {
     /// Converts the files into the MGF that the lab gets in their place.
     fn rewrite(
         &self,
-        spectra: &Input<'_>,
+        conversion: Conversion,
         name: &str,
-        table: Option<&Input<'_>>,
+        has_own_cut: bool,
     ) -> anyhow::Result<Prepared> {
+        let Conversion { spectra, table, .. } = &conversion;
         let inputs = [spectra].into_iter().chain(table).map(Input::rewound);
         let inputs = inputs
             .map(|it| sources::digest_of_file(it?))
             .collect::<io::Result<Vec<_>>>()
             .with_context(|| format!("cannot read {name} or its identifications"))?;
-        let sources = sources::digest(&inputs, &self.choices(table.is_some())?);
+        let sources = sources::digest(&inputs, &self.choices(has_own_cut)?);
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten =
             Rewritten { drops_usis: self.no_usi, ..Rewritten::to(&file, self.skip_invalid) };
-        let (library, identified) = match table {
-            Some(table) => (None, self.join(spectra, name, table, &mut rewritten)?),
-            None => {
-                let library =
-                    Library { file: spectra.file.try_clone()?, rules: self.fixed.rules() };
-                library.convert(Readers::Current, name, &mut rewritten)?;
-                (Some(library), HashSet::new())
-            }
-        };
+        let identified = conversion.write(Readers::Current, name, &mut rewritten)?;
         let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
         let (origin, marks) =
@@ -222,7 +219,7 @@ impl Selection {
             skip_invalid: false,
             sources: Some(sources.to_string()),
             converted_from: Some(origin.to_string()),
-            library,
+            conversion: Some(conversion),
             marks,
             only_new: false,
             seen: None,
@@ -231,59 +228,6 @@ impl Selection {
             account,
             context: ContextFields::new(),
         })
-    }
-
-    /// Writes the run's identified spectra, and returns their places in its file.
-    fn join(
-        &self,
-        run: &Input<'_>,
-        name: &str,
-        table: &Input<'_>,
-        out: &mut Rewritten<'_>,
-    ) -> anyhow::Result<HashSet<u32>> {
-        let (max_q, table_name) = (self.max_q()?, table.path.to_string_lossy());
-        let passing =
-            Identifications::read_with(table.rewound()?, &table_name, self.table_rules()?)?;
-        let summary = passing.summary().clone();
-        let path = std::path::absolute(run.path)?;
-        let mut items = passing.annotate(run.rewound()?, path)?;
-        let mut written = HashSet::new();
-        for item in &mut items {
-            if let Ok(LibraryItem::Entry(entry)) = &item {
-                written.insert(entry.index);
-            }
-            out.add(item)?;
-        }
-        out.warn_of(items.warnings());
-        out.warn_of(&items.left_out.listed);
-        items.check_table_is_of_run()?;
-        let (identified, others) = (out.receipt.spectra, items.left_out.spectra);
-        let unsupported = (items.left_out.unsupported > 0).then(|| {
-            format!(
-                "{} matches are left out because their spectra lack their b and y ions, or have \
-                 an unexplained shift; --skip-ion-check keeps the former",
-                items.left_out.unsupported
-            )
-        });
-        if identified == 0 {
-            bail!(unsupported.unwrap_or_else(|| nothing_passes(name, &summary, max_q)));
-        }
-        out.receipt.warnings.extend(unsupported);
-        out.receipt.warnings.extend((items.left_out.further > 0).then(|| {
-            format!(
-                "{} matches are left out because their spectra have better ones",
-                items.left_out.further
-            )
-        }));
-        out.account
-            .push(format!("{name}: {identified} spectra are identified and {others} are not"));
-        out.account.extend(max_q.map(|max_q| {
-            format!(
-                "  by {table_name} at a q-value of {max_q}; q-values are {}",
-                summary.confidence
-            )
-        }));
-        Ok(written)
     }
 }
 
@@ -297,8 +241,7 @@ pub struct Prepared {
     sources: Option<String>,
     /// See [`api::CONVERTED_FROM`].
     converted_from: Option<String>,
-    /// The library that was converted, if it is one.
-    library: Option<Library>,
+    conversion: Option<Conversion>,
     marks: Vec<u64>,
     /// Whether the lab is to compare it with all its deposits.
     pub only_new: bool,
@@ -346,7 +289,7 @@ impl Prepared {
             Ok(saved) => saved,
             Err(error) => {
                 let error = error.into();
-                return self.send_as_030(lab, &error).await?.ok_or(error);
+                return self.send_as_earlier(lab, &error).await?.ok_or(error);
             }
         };
         Ok(match self.left_out.clone() {
@@ -364,6 +307,7 @@ impl Prepared {
             name,
             skip_invalid,
             sources,
+            revision: Readers::Current.revision(),
             converted_from: self.converted_from.as_deref(),
             marks,
             only_new,
@@ -384,10 +328,19 @@ pub fn measured_at(run: &Path) -> anyhow::Result<Option<i64>> {
 }
 
 /// The lab has seen only a converted file, in which placeholders stand for all that was left out.
-fn with_left_out(saved: DepositReceipt, left_out: DepositReceipt) -> DepositReceipt {
-    let DepositReceipt { decoys, skipped, problems, warnings, .. } = left_out;
+fn with_left_out(saved: DepositReceipt, own: DepositReceipt) -> DepositReceipt {
+    let DepositReceipt {
+        decoys,
+        skipped,
+        left_out,
+        corrected_precursors,
+        problems,
+        mut warnings,
+        ..
+    } = own;
+    warnings.retain(|it| !saved.warnings.contains(it));
     let warnings = [&saved.warnings[..], &warnings].concat();
-    DepositReceipt { decoys, skipped, problems, warnings, ..saved }
+    DepositReceipt { decoys, skipped, left_out, corrected_precursors, problems, warnings, ..saved }
 }
 
 /// What the curator must decide before the lab takes a file. The error has it in words.
@@ -395,46 +348,6 @@ pub fn question(error: &anyhow::Error) -> Option<&Question> {
     match error.downcast_ref()? {
         client::Error::Rejected(problem) => problem.question.as_deref(),
         _ => None,
-    }
-}
-
-/// A curator's file, which can be read several times.
-struct Input<'a> {
-    path: &'a Path,
-    file: File,
-}
-
-impl<'a> Input<'a> {
-    /// A pipe is copied to a file without a name.
-    fn open(path: &'a Path) -> anyhow::Result<Self> {
-        let mut source = open(path)?;
-        if path.is_file() {
-            return Ok(Self { path, file: source });
-        }
-        let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
-        io::copy(&mut source, &mut file)
-            .with_context(|| format!("cannot copy {} to a temporary file", path.display()))?;
-        Ok(Self { path, file })
-    }
-
-    fn rewound(&self) -> io::Result<&File> {
-        (&self.file).rewind().map(|()| &self.file)
-    }
-}
-
-fn nothing_passes(run: &str, table: &Summary, max_q: Option<f64>) -> String {
-    let refusal = format!("no spectrum of {run} has an identification that passes");
-    match table.lowest_q.zip(max_q).filter(|(lowest, max_q)| lowest > max_q) {
-        None if table.rejected > 0 => format!(
-            "{refusal}; the file itself rejects {} matches, by passThreshold, is_rejected or a low margin",
-            table.rejected
-        ),
-        None => refusal,
-        Some((lowest, max_q)) => format!(
-            "{refusal} the q-value cut of {max_q}. The q-values are {}, and the lowest is \
-             {lowest:.4}. Raise --max-q, or pass --prefiltered if the file holds only accepted matches",
-            table.confidence
-        ),
     }
 }
 
@@ -515,6 +428,10 @@ pub fn describe(path: &Path, receipt: &DepositReceipt) -> String {
     let context = Some(&receipt.context).filter(|context| !context.is_empty());
     lines.extend(context.map(|_| format!("its context is {}", client::describe_context(context))));
     lines.extend((*decoys > 0).then(|| format!("{decoys} decoys were left out")));
+    lines.extend((receipt.corrected_precursors > 0).then(|| {
+        let count = receipt.corrected_precursors;
+        format!("{count} entries got their peptide's m/z, since their precursors were over 20 ppm from it")
+    }));
     lines.extend((*skipped > 0).then(|| format!("{skipped} faulty entries were left out")));
     lines.extend(receipt.problems.iter().map(|problem| printable(problem).into_owned()));
     lines.extend(receipt.warnings.iter().map(|it| format!("warning: {}", printable(it))));

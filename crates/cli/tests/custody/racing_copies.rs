@@ -103,6 +103,7 @@ async fn send(
         file: &file,
         name: "run.mgf",
         skip_invalid: false,
+        revision: spectra::Revision::CURRENT,
         sources: None,
         converted_from: None,
         marks: &[],

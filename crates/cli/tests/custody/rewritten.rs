@@ -399,6 +399,7 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
             file: &reading,
             name: "run.mgf",
             skip_invalid: false,
+            revision: spectra::Revision::CURRENT,
             sources: Some(&sources),
             converted_from: None,
             marks: &[],
@@ -583,4 +584,63 @@ async fn a_grown_table_does_not_double_an_upload_without_a_number() {
     }
     let files = fs::read_dir(lab.data(LAB).join("log")).unwrap().map(|it| it.unwrap().path());
     assert_eq!(files.filter(|it| it.extension().is_some_and(|it| it == "deposit")).count(), 2);
+}
+
+#[tokio::test]
+async fn what_0_4_0_read_otherwise_is_restored_under_its_number_and_can_be_replaced() {
+    let (mut lab, folder) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    let curator = lab.curator(LAB);
+    let entry = |head: &str, peak| format!("BEGIN IONS\n{head}\nCHARGE=2+\n{peak}.1 5\nEND IONS\n");
+    // One precursor is an isotope peak, and the other's q-value is too high.
+    let library = entry("SEQ=PEPK\nPEPMASS=236.1359", 200)
+        + &entry("SEQ=PEPK\nPEPMASS=235.634\nQVALUE=0.04", 201);
+    let run = entry("SCANS=1\nPEPMASS=235.634", 300) + &entry("SCANS=2\nPEPMASS=235.634", 301);
+    let table = "scan\tpeptide\tValidation\n1\tPEPK\tConfident\n2\tPEPK\tNot Validated\n";
+    let mut sources = blake3::Hasher::new_derive_key("spectramesh sources 1");
+    for (name, text) in [("run.mgf", &*run), ("run.tsv", table)] {
+        fs::write(folder.path().join(name), text).unwrap();
+        sources.update(blake3::hash(text.as_bytes()).as_bytes());
+    }
+    fs::write(folder.path().join("library.mgf"), &library).unwrap();
+
+    let by_040 = formats::Readers::Of040;
+    let entries_of =
+        |items: &mut dyn Iterator<Item = Result<formats::LibraryItem, formats::Problem>>| {
+            Vec::from_iter(items.map(|item| match item.unwrap() {
+                formats::LibraryItem::Entry(entry) => entry,
+                decoy => panic!("{decoy:?}"),
+            }))
+        };
+    let entries =
+        entries_of(&mut formats::read_library_as(by_040, None, library.as_bytes(), "").unwrap());
+    lab.reboot(LAB, |data| save_as_read_by(by_040.revision(), data, library.as_bytes(), entries));
+    let mut rules = formats::TableRules { skips_ions: true, ..Default::default() };
+    rules.peptides.readers = by_040;
+    let matches = formats::Identifications::read_with(table.as_bytes(), "", rules).unwrap();
+    let mut converted = Vec::new();
+    for entry in entries_of(&mut matches.annotate(std::io::Cursor::new(&run), "run.mgf").unwrap()) {
+        formats::mgf::write_entry(&mut converted, &entry).unwrap();
+    }
+    let deposit = async |files: &str, flag: &str| {
+        let mut command = curator.command(&format!("deposit {files}{flag}"));
+        let output = command.current_dir(&folder).output().await.unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let files = ["library.mgf", "run.mgf --identifications run.tsv --prefiltered --skip-ion-check"];
+    says(&deposit(files[0], "").await, "as deposit 1, with 2 spectra");
+    curator
+        .save(&format!("name=run.mgf&revision=4&sources={}", sources.finalize()), converted)
+        .await;
+
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1, 2]);
+    for (files, number) in files.iter().zip(1..) {
+        let receipt = deposit(files, "").await;
+        says(&receipt, &format!("as deposit {number}, with 2 spectra"));
+        says(&receipt, "add --replace");
+    }
+    let receipt = deposit(files[0], " --replace").await;
+    says(&receipt, "as deposit 3, with 1 spectra");
+    says(&receipt, "1 entries got their peptide's m/z");
+    says(&deposit(files[1], " --replace").await, "as deposit 4, with 1 spectra");
 }

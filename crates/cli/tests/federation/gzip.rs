@@ -54,6 +54,8 @@ async fn gzip_changes_no_answer_and_a_bad_stream_is_explained() {
     assert!(head.contains("content-encoding: gzip"), "{head}");
     assert_eq!(results(&all_of(GzDecoder::new(&body[..]))), expected);
 
+    assert_eq!(results(&search(&federation, "Content-Encoding: x-gzip", &packed).1), expected);
+
     let too_long = pack(&vec![b' '; MAX_SEARCH_BODY_BYTES + 1]);
     let mut wrong_sum = packed.clone();
     wrong_sum[packed.len() - 5] ^= 1;

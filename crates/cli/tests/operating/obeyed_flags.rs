@@ -78,11 +78,34 @@ async fn as_of_warns_of_another_filter() {
 async fn a_library_is_not_deposited_with_the_flags_of_a_run() {
     let operator = Operator::of_labs(1).await;
     operator.write_run();
-    for flag in ["--max-q 0.01", "--column decoy=Reverse", "--protein-separator /"] {
+    for flag in ["--column decoy=Reverse", "--protein-separator /"] {
         let said = operator.fail(&format!("deposit run.mgf {flag} {LAB}"));
         assert!(said.contains("without --identifications"), "{said}");
     }
     operator.run(&format!("deposit run.mgf --prefiltered {LAB}"));
+}
+
+#[tokio::test]
+async fn a_library_is_cut_at_the_q_value_that_is_asked_for() {
+    let operator = Operator::of_labs(1).await;
+    let flags = [
+        ("", 2),
+        ("--max-q 0.001", 1),
+        ("--max-q 0.02", 2),
+        ("--max-q 0.05", 3),
+        ("--prefiltered", 4),
+    ];
+    for ((flag, saved), peak) in flags.into_iter().zip(200..) {
+        let library = String::from_iter([0.0, 0.005, 0.04, 0.5].map(|q_value| {
+            format!("BEGIN IONS\nSEQ=PEPK\nPEPMASS=235.634\nCHARGE=2+\nQVALUE={q_value}\n{peak} 5\nEND IONS\n")
+        }));
+        fs::write(operator.path(&format!("{peak}.mgf")), &library).unwrap();
+        let receipt = json_of(&operator, format!("deposit {peak}.mgf {LAB} {flag}").trim());
+        assert_eq!([&receipt["spectra"], &receipt["left_out"]], [saved, 4 - saved], "{flag}");
+        // A cut that changes nothing leaves the file known by its bytes.
+        let is_plain = receipt["digest"] == *blake3::hash(library.as_bytes()).to_hex();
+        assert_eq!(is_plain, saved == 2, "{flag}");
+    }
 }
 
 #[tokio::test]

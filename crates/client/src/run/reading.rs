@@ -20,7 +20,7 @@ impl<'a> Batches<'a> {
     }
 
     /// As [`QueryReader::warnings`].
-    pub fn warnings(&self) -> &[Problem] {
+    pub fn warnings(&self) -> Vec<Problem> {
         self.entries.warnings()
     }
 }

@@ -47,7 +47,8 @@ fn merit((row, checked): &(Match, Checked)) -> impl PartialOrd + use<> {
 
 /// How the search ranks a match. Less is better.
 fn standing(row: &Match) -> impl PartialOrd + use<> {
-    (row.q_value.unwrap_or(f64::INFINITY), row.score.is_none(), row.score)
+    let rescored = row.rescored.map_or(f64::INFINITY, |score| -score);
+    (row.q_value.unwrap_or(f64::INFINITY), rescored, row.score.is_none(), row.score)
 }
 
 /// Without its modifications.
@@ -98,9 +99,9 @@ impl<'a> AnnotatedRun<'a> {
         Self { records, table_file, located, unlocated, tolerance, objection, left_out }
     }
 
-    /// The first hundred oddities in entries that were read all the same.
-    pub fn warnings(&self) -> &[Problem] {
-        &self.records.warnings
+    /// The oddities so far in entries that were read all the same.
+    pub fn warnings(&self) -> Vec<Problem> {
+        self.records.warnings()
     }
 
     /// No entry may be used unless this succeeds. The problems among the items say more.
@@ -210,8 +211,10 @@ impl Iterator for AnnotatedRun<'_> {
                 None => return self.next_orphan().map(Err),
                 Some(Ok(mut record)) => {
                     let rows = self.located.remove(&record.index).unwrap_or_default();
-                    if self.identify(&mut record, rows) {
-                        break self.records.library_item(record);
+                    if self.identify(&mut record, rows)
+                        && let Some(item) = self.records.library_item(record).transpose()
+                    {
+                        break item;
                     }
                     self.left_out.spectra += 1;
                 }

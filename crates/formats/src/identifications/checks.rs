@@ -4,14 +4,11 @@ use super::TableRules;
 use super::row::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT, Match};
 use crate::fields::Charge;
 use crate::peptide::{
-    Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Rival, Tolerance,
+    Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Rival, SEARCH_TOLERANCE, Tolerance,
 };
 use crate::problem::Fault;
 use crate::record::{Record, peptide_fault};
 use crate::text::excerpt;
-
-/// The precursor tolerance of a usual closed search.
-const CLOSED_SEARCH: f64 = 20e-6;
 
 /// A match on one spectrum.
 #[derive(Clone)]
@@ -26,7 +23,7 @@ pub(super) struct Checked {
     /// What an open search has found the peptide to lack.
     pub shift: Option<f64>,
     /// What the precursor and the ions show it to lack.
-    pub unreported: Option<&'static str>,
+    pub unreported: Option<Rival>,
     pub ions: Option<Ions>,
 }
 
@@ -60,16 +57,18 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
             let excesses = [row.precursor_mz.unwrap_or(chosen), chosen]
                 .map(|it| (it - mz) * f64::from(charge));
             let parts = parts.filter(|_| !peptide.has_hidden_mass());
-            match parts.and_then(|parts| Rival::find(&parts, mass, excesses, charge, peaks)) {
-                Some(Rival::Unreported(what)) => checked.unreported = Some(what),
-                Some(Rival::Misnamed { written, shown }) => {
+            let readers = rules.peptides.readers;
+            match parts
+                .and_then(|parts| Rival::find(readers, &parts, mass, excesses, charge, peaks))
+            {
+                Some(rival @ Rival::Misnamed { .. }) => {
                     checked.outcome = Err(Fault::Cell(format!(
-                        "the precursor and the ions of \"{}\" show {shown} in place of {written}. \
+                        "the precursor and the ions of \"{}\" show {rival}. \
                          Write its name or its exact mass into the peptide, or remove the row",
                         excerpt(&row.notation)
                     )));
                 }
-                None => {}
+                rival => checked.unreported = rival,
             }
         }
         (Err(Fault::Mass { .. }), ..) => checked.is_inexact = true,
@@ -85,7 +84,7 @@ pub(super) fn remove_bias(rows: &mut [Match]) {
         row.calculated_mass.or_else(|| Some(row.peptide.as_ref()?.as_ref().ok()?.known_mass()))
     };
     let errors = rows.iter().filter_map(|row| Some(row.delta_mass? / mass_of(row)?));
-    let mut errors = Vec::from_iter(errors.filter(|error| error.abs() <= CLOSED_SEARCH));
+    let mut errors = Vec::from_iter(errors.filter(|error| error.abs() <= SEARCH_TOLERANCE));
     if errors.len() >= FEWEST_ROWS {
         errors.sort_by(f64::total_cmp);
         let bias = errors[errors.len() / 2];
@@ -95,13 +94,26 @@ pub(super) fn remove_bias(rows: &mut [Match]) {
     }
 }
 
+/// If most differences are no isotope steps, the measured masses are only the centres of isolation
+/// windows, or an ion trap's, and show no shift.
+pub(super) fn forget_differences_of_windows(rows: &mut [Match]) {
+    let is_off = |row: &&Match| {
+        row.delta_mass
+            .zip(row.calculated_mass)
+            .is_some_and(|(delta, mass)| !is_of_isotopes(delta, mass))
+    };
+    if 2 * rows.iter().filter(is_off).count() > rows.len() {
+        rows.iter_mut().for_each(|row| row.delta_mass = None);
+    }
+}
+
 /// Whether isotope steps explain a difference from a peptide's `mass`, and better than an amide does.
 fn is_of_isotopes(delta: f64, mass: f64) -> bool {
     let steps = (delta.abs() / ISOTOPE_STEP).round();
     let short = steps * ISOTOPE_STEP - delta.abs();
     // Engines allow for one step down. Two are a disulfide.
     (delta > 0.0 || steps <= 1.0)
-        && short.abs() <= EXACT_DA.max(mass * CLOSED_SEARCH)
+        && short.abs() <= EXACT_DA.max(mass * SEARCH_TOLERANCE)
         && (steps == 0.0 || short < (ISOTOPE_STEP - Rival::DEAMIDATION) / 2.0)
 }
 
@@ -111,7 +123,18 @@ fn weigh(
     charge: Charge,
     rules: &TableRules,
 ) -> Result<(Peptide, f64), Fault> {
-    let written = row.peptide.clone().unwrap_or(Err(PeptideError::Empty));
+    let fixed = &rules.peptides.fixed;
+    let miss = |it: &Peptide| match (
+        row.calculated_mass,
+        row.precursor_mz.or(record.precursor_mz),
+        charge,
+    ) {
+        (Some(calculated), ..) if it.may_weigh(calculated, fixed) => -1.0,
+        (_, Some(mz), Charge::One(charge)) => it.miss(mz, charge, fixed),
+        _ => 0.0,
+    };
+    let written =
+        row.peptide.clone().unwrap_or(Err(PeptideError::Empty)).map(|it| it.best_reading(miss));
     let written = written.and_then(Peptide::without_lost_methionine);
     let written = written.map_err(|error| peptide_fault(&row.notation, error))?;
     if let Some(fault) = &row.fault {
@@ -119,7 +142,6 @@ fn weigh(
         let place = row.line.map(|line| format!("line {line} of the table: ")).unwrap_or_default();
         return Err(Fault::Cell(format!("{place}{fault}")));
     }
-    let fixed = &rules.peptides.fixed;
     let peptide = written.clone().with_fixed(fixed).map_err(Fault::WithFixed)?;
     let chosen = record.precursor_mz.ok_or(Fault::NoPrecursor("it in the run"))?;
     let charge = charge.known().ok_or(Fault::NoSingleCharge)?;

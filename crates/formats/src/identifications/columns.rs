@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
 
+use super::TableRules;
 use super::dialects::{Dialect, OURS, as_global, is_dia_nns_report};
 use super::role::Role;
 use super::scores::{ScoreKind, is_match_q_value};
 use crate::peptide::Notation;
 use crate::protein_fields::{MAX_PROTEIN_COLUMNS, lists_accessions, lists_proteins};
+use crate::readers::Readers;
 use crate::reference::Numbers;
 use crate::sheet::{Header, fold};
 use crate::text::excerpt;
@@ -18,7 +20,7 @@ const CHOICES: [(&str, &[Role]); 15] = [
     ("scan", &[Role::Scan, Role::Title, Role::TitleOrScan, Role::Id]),
     ("title", &[Role::Title]),
     ("peptide", &[Role::Peptide]),
-    ("modifications", &[Role::Modifications, Role::Remarks]),
+    ("modifications", &[Role::Modifications, Role::Remarks, Role::Names, Role::FixedModifications]),
     ("observed_modifications", &[Role::ObservedShift, Role::DeltaMass]),
     ("charge", &[Role::Charge]),
     ("precursor_mz", &[Role::Mz, Role::Mass]),
@@ -65,6 +67,13 @@ impl FromStr for ColumnChoice {
     }
 }
 
+/// What an mzTab's metadata says of its columns, by their folded names.
+#[derive(Default)]
+pub(super) struct Declared {
+    pub q_value: Option<String>,
+    pub scores: HashMap<String, ScoreKind>,
+}
+
 pub(super) struct Columns {
     places: HashMap<Role, usize>,
     pub notation: Notation,
@@ -72,6 +81,8 @@ pub(super) struct Columns {
     pub score: Option<(usize, ScoreKind)>,
     /// Percolator's input, in which only the id may give the rank.
     pub is_pin: bool,
+    /// The measured mass less the calculated one stands for a column of differences.
+    pub implies_differences: bool,
     /// The name of the column of decoys says that `T` is a target there, and not R's `TRUE`.
     pub has_initials: bool,
     /// The column of decoys. An mzTab may have one for each run.
@@ -86,7 +97,7 @@ impl Columns {
     pub fn are_named_in(header: &Header, choices: &[ColumnChoice]) -> bool {
         let is_chosen = |it: &ColumnChoice| header.column(&fold(it.name.as_ref()?));
         let roles = [Role::Title, Role::Scan, Role::Peptide, Role::PlainPeptide];
-        let places = places_in(header, Dialect::of(header));
+        let places = places_in(header, Dialect::of(header, Readers::Current));
         header.folded.len() > 1
             && (roles.iter().any(|role| places.contains_key(role))
                 || choices.iter().find_map(is_chosen).is_some())
@@ -94,7 +105,7 @@ impl Columns {
 
     /// Whether a line names a column of spectra and one of peptides, as no row of values does.
     pub fn head_a_table(header: &Header, choices: &[ColumnChoice]) -> bool {
-        let places = places_in(header, Dialect::of(header));
+        let places = places_in(header, Dialect::of(header, Readers::Current));
         let is_chosen = |it: &&ColumnChoice| {
             it.name.as_ref().is_some_and(|name| header.column(&fold(name)).is_some())
         };
@@ -107,17 +118,19 @@ impl Columns {
                 || header.column("id").is_some())
     }
 
-    /// `q_value` is the column that an mzTab's metadata declares to be one.
-    pub fn find(
-        header: &Header,
-        choices: &[ColumnChoice],
-        q_value: Option<&str>,
-    ) -> Result<Self, String> {
-        let dialect = Dialect::of(header);
+    pub fn find(header: &Header, rules: &TableRules, declared: &Declared) -> Result<Self, String> {
+        let (choices, readers) = (&rules.columns, rules.peptides.readers);
+        let dialect = Dialect::of(header, readers);
         let mut places = places_in(header, dialect);
         if let Some(place) = header.folded.iter().position(|name| is_match_q_value(name)) {
             places.entry(Role::QValue).or_insert(place);
         }
+        if readers <= Readers::Of040 {
+            places.retain(|role, _| {
+                ![Role::Validation, Role::Confidence, Role::Rescored].contains(role)
+            });
+        }
+        let q_value = declared.q_value.as_deref();
         places.extend(q_value.and_then(|name| Some((Role::QValue, header.column(name)?))));
         // Comet's name for the rank. Other tables number their rows under it.
         if let Some(place) = header.column("num")
@@ -173,13 +186,15 @@ impl Columns {
                 it if it == place(Role::Margin) => "spectrameshmargin",
                 _ => name,
             };
-            Some((column, ScoreKind::named(name)?))
+            let declared = declared.scores.get(name).filter(|_| readers > Readers::Of040);
+            Some((column, ScoreKind::named(name).or(declared.copied())?))
         });
         Ok(Self {
             notation: dialect.notation,
             spectrum,
             score: scores.min_by_key(|&(_, kind)| kind),
             is_pin: ["specid", "label", "scannr"].iter().all(|it| header.column(it).is_some()),
+            implies_differences: dialect.may_hide_shifts() && readers > Readers::Of040,
             has_initials: place(Role::Decoy).is_some_and(|it| header.folded[it].contains("target")),
             decoy_marks: place(Role::Decoy).map_or(Vec::new(), |it| in_all_scopes(header, it)),
             protein_lists: named(lists_proteins).take(MAX_PROTEIN_COLUMNS).collect(),

@@ -2,6 +2,7 @@
 
 use super::role::Role::{self, *};
 use crate::peptide::Notation;
+use crate::readers::Readers;
 use crate::sheet::Header;
 
 /// Names are folded. Blanks part those that mean the same, in order of preference.
@@ -25,6 +26,9 @@ pub(super) const OURS: Dialect = Dialect {
         (PlainPeptide, "peptide sequence seq"),
         (Modifications, "assignedmodifications modifications modification mods modificationinfo"),
         (Remarks, "modificationinfo variablemodifications variablemods ptms ptm"),
+        (Names, "ptms ptm variablemodifications variablemods"),
+        (Validation, "validation validated"),
+        (Confidence, "confidence"),
         (Charge, "charge precursorcharge z"),
         (Mz, "precursormz expmasstocharge observedmz spectrumprecursormz precursor mz"),
         (CalculatedMass, "calculatedmass"),
@@ -144,6 +148,22 @@ const PEAKS: Dialect = Dialect {
     notation: Notation::Peaks,
 };
 
+const PEPTIDESHAKER: Dialect = Dialect {
+    required: &[
+        "spectrumtitle spectrumscannumber",
+        "sequence modifiedsequence",
+        "identificationcharge",
+    ],
+    columns: &[
+        (Scan, "spectrumscannumber"),
+        (Modifications, "variablemodifications"),
+        (FixedModifications, "fixedmodifications"),
+        (Charge, "identificationcharge"),
+        (CalculatedMass, "theoreticalmass"),
+    ],
+    notation: Notation::PeptideShaker,
+};
+
 /// It has our names, and is known only so that its `SpecID` does not make it Percolator's.
 const MSGF: Dialect = Dialect {
     required: &["specfile", "specid", "scannum"],
@@ -154,7 +174,7 @@ const MSGF: Dialect = Dialect {
 /// Its input and its results, and mokapot's. `CalcMass` may be a mass, an MH+ or an m/z.
 const PERCOLATOR: Dialect = Dialect {
     required: &["psmid specid scannr", "psmid specid label"],
-    columns: &[(Remarks, "")],
+    columns: &[(Remarks, ""), (Rescored, "score mokapotscore")],
     notation: Notation::Percolator,
 };
 
@@ -179,12 +199,22 @@ const ENGINES: [&Dialect; 14] = [
 ];
 
 impl Dialect {
-    pub fn of(header: &Header) -> &'static Self {
-        ENGINES.into_iter().find(|engine| has_all(header, engine.required)).unwrap_or(&OURS)
+    pub fn of(header: &Header, readers: Readers) -> &'static Self {
+        let later = (readers > Readers::Of040).then_some(&PEPTIDESHAKER);
+        ENGINES
+            .into_iter()
+            .chain(later)
+            .find(|engine| has_all(header, engine.required))
+            .unwrap_or(&OURS)
     }
 
     pub fn is_an_engines(&self) -> bool {
         !self.required.is_empty()
+    }
+
+    /// Whether its search may have a wide window, although it states no difference in mass.
+    pub fn may_hide_shifts(&self) -> bool {
+        self.required == SAGE.required
     }
 
     /// Whether its writers add columns under names of their own, as any may to an mzTab.

@@ -8,6 +8,7 @@ mod confidence;
 mod dialects;
 mod least_margin;
 mod locate;
+mod metadata;
 mod mzidentml;
 mod pepxml;
 mod pin_id;
@@ -40,6 +41,7 @@ use crate::lines::Lines;
 use crate::numbered_names::NameSurvey;
 use crate::problem::{Fault, FileError, Finding};
 use crate::reader::Records;
+use crate::readers::Readers;
 use crate::record::{PeptideRules, Record};
 use crate::xml::Elements;
 
@@ -145,14 +147,15 @@ impl Identifications {
         let run_name = run_name.rsplit('/').next().unwrap_or(&run_name);
         let run_path = rules.run.as_deref().map_or(run_path.as_ref(), Path::new);
         let refuse = |reason| FileError::Identifications { file: file.clone(), reason };
+        let readers = rules.peptides.readers;
         if table.needs_titles() {
-            let titles = pass_over(&mut run, run_name, |_, records| {
+            let titles = pass_over(readers, &mut run, run_name, |_, records| {
                 records.filter_map(|record| record.title).collect()
             })?;
             table = table.cut_with_titles(&titles).map_err(refuse)?;
         }
         let rows = table.into_run(run_path).map_err(refuse)?;
-        let survey = pass_over(&mut run, run_name, |format, records| {
+        let survey = pass_over(readers, &mut run, run_name, |format, records| {
             let mut survey = NameSurvey::default();
             // These have native ids, so a pass over gigabytes is spared.
             if !matches!(format, Format::MzMl | Format::MzXml) {
@@ -166,11 +169,13 @@ impl Identifications {
             }
             survey
         })?;
-        let locations = pass_over(&mut run, run_name, |_, records| {
+        let locations = pass_over(readers, &mut run, run_name, |_, records| {
             locate(&rows, records, run_path, &survey, &rules)
         })?
         .map_err(refuse)?;
-        let mut records = Records::open(run, run_name)?;
+        let mut records = Records::open_in(readers, None, run, run_name)?;
+        // The table has the last word, also over a run that names peptides.
+        records.max_q = None;
         let mut of_rows = rules.peptides.clone();
         of_rows.fixed.clear();
         records.set_rules(of_rows);
@@ -180,13 +185,14 @@ impl Identifications {
 
 /// Gives `read` the run's whole entries, and rewinds it.
 fn pass_over<T>(
+    readers: Readers,
     mut run: impl Read + Seek + Send,
     name: &str,
     read: impl FnOnce(Format, &mut dyn Iterator<Item = Record>) -> T,
 ) -> Result<T, FileError> {
     // The last pass meets every fault of the file again, but not one of the disk.
     let mut of_disk = None;
-    let records = Records::open(&mut run, name)?;
+    let records = Records::open_in(readers, None, &mut run, name)?;
     let format = records.format;
     let mut whole = records.filter_map(|record| {
         record.map_err(|finding| of_disk = Some(finding.fault).filter(Fault::is_of_disk)).ok()

@@ -10,6 +10,7 @@ use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
 use crate::proteins::{is_decoy_protein, may_name_a_target};
+use crate::readers::Readers;
 use crate::reference::{Numbers, Reference, references};
 use crate::text::{excerpt, leading_integer};
 use crate::xml::{Element, Elements, Step};
@@ -60,7 +61,7 @@ impl File {
         match (element.name(), &mut self.item) {
             // Each of several joined files has ids of its own.
             ("MzIdentML" | "mzIdentML", _) => *self = Self::default(),
-            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?) => {
+            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?, table.readers) => {
                 let is_doubtful = may_name_a_target(&element.text("accession")?);
                 let mark = if is_doubtful { Mark::Doubtful } else { Mark::Sure };
                 remember(&mut self.decoy_proteins, element, mark, table)?;
@@ -147,7 +148,7 @@ impl File {
     fn close_element(&mut self, name: &str, table: &mut Table) -> Result<(), Stop> {
         match name {
             "Peptide" if let Some(open) = self.peptide.take() => {
-                let (id, sequence, peptide) = open.finish();
+                let (id, sequence, peptide) = open.finish(table.readers);
                 let proforma = peptide.as_ref().map_or(0, |peptide| peptide.proforma().len());
                 table.reserve(128 + id.len() + sequence.len() + proforma)?;
                 self.peptides.insert(id, (sequence, peptide));
@@ -310,10 +311,10 @@ impl OpenPeptide {
         })
     }
 
-    fn finish(self) -> (String, String, Result<Peptide, PeptideError>) {
+    fn finish(self, readers: Readers) -> (String, String, Result<Peptide, PeptideError>) {
         let sequence = String::from_utf8_lossy(&self.residues).into_owned();
         let contradiction = self.contradicted_site();
-        let parse = || Peptide::with_list(&sequence, SiteList::Placed(&self.modifications));
+        let parse = || Peptide::read_as(readers, &sequence, SiteList::Placed(&self.modifications));
         let peptide = self.fault.or(contradiction).map_or_else(parse, Err);
         (self.id, sequence, peptide)
     }

@@ -8,7 +8,8 @@ use super::table::Table;
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
-use crate::proteins::{is_decoy_protein, may_name_a_target};
+use crate::proteins::{inner_accession, is_decoy_protein, may_name_a_target};
+use crate::readers::Readers;
 use crate::reference::{Numbers, Reference, references};
 use crate::text::excerpt;
 use crate::xml::{Element, Elements, Step};
@@ -22,7 +23,7 @@ const N_TERMINUS: u8 = b'n';
 const C_TERMINUS: u8 = b'c';
 
 pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), Stop> {
-    let mut search = Search::new(String::new());
+    let mut search = Search::new(String::new(), table.readers);
     let mut query = Match::default();
     let mut hit: Option<Hit> = None;
     loop {
@@ -32,7 +33,7 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
                 ("msms_run_summary", _) => {
                     let run = run_path(&element.text("base_name")?);
                     table.declare_run(&run)?;
-                    search = Search::new(run);
+                    search = Search::new(run, table.readers);
                 }
                 ("spectrum_query", _) => query = read_query(&element, &search)?,
                 ("search_hit", _) => {
@@ -86,6 +87,7 @@ fn read_query(element: &Element<'_>, search: &Search) -> Result<Match, Fault> {
 /// What a `<search_summary>` declares for the hits after it.
 struct Search {
     run: String,
+    readers: Readers,
     decoy_prefix: Option<String>,
     has_average_masses: bool,
     /// As in tables, the `massdiff` of an engine other than MSFragger is only the precursor's error.
@@ -104,9 +106,10 @@ struct Declared {
 }
 
 impl Search {
-    fn new(run: String) -> Self {
+    fn new(run: String, readers: Readers) -> Self {
         Self {
             run,
+            readers,
             decoy_prefix: None,
             has_average_masses: false,
             may_be_open: true,
@@ -163,11 +166,12 @@ impl Search {
 
     fn is_decoy(&self, element: &Element<'_>) -> Result<bool, Fault> {
         let protein = element.text("protein")?;
-        Ok(self.declares_decoy(&protein) || is_decoy_protein(&protein))
+        Ok(self.declares_decoy(&protein) || is_decoy_protein(&protein, self.readers))
     }
 
     fn declares_decoy(&self, protein: &str) -> bool {
-        self.decoy_prefix.as_ref().is_some_and(|it| protein.starts_with(it))
+        let mut names = [protein].into_iter().chain(inner_accession(protein, self.readers));
+        self.decoy_prefix.as_ref().is_some_and(|prefix| names.any(|it| it.starts_with(prefix)))
     }
 }
 
@@ -270,7 +274,8 @@ impl Hit {
 
     /// Some writers leave the fixed modifications to the declaration. The hit's own mass tells.
     fn peptide(&self, search: &Search) -> Result<Peptide, PeptideError> {
-        let with = |listed| Peptide::with_list(&self.row.notation, SiteList::Placed(listed));
+        let with =
+            |listed| Peptide::read_as(search.readers, &self.row.notation, SiteList::Placed(listed));
         let as_listed = with(&self.modifications)?;
         let mut completed = self.modifications.clone();
         for position in 0..=self.row.notation.len() as i64 + 1 {

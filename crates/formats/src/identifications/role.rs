@@ -11,7 +11,11 @@ pub(super) enum Role {
     Peptide,
     PlainPeptide,
     Modifications,
+    /// PeptideShaker lists them apart from the variable ones.
+    FixedModifications,
     Remarks,
+    /// The names of the modifications that the peptide has as masses.
+    Names,
     /// What an open search has made of the precursor's shift, without a site.
     ObservedShift,
     DeltaMass,
@@ -32,6 +36,12 @@ pub(super) enum Role {
     Rank,
     /// `Rejected`, or another word.
     Verdict,
+    /// PeptideShaker's `Not Validated`, or any tool's no.
+    Validation,
+    /// Proteome Discoverer's `Low`, or another word.
+    Confidence,
+    /// Percolator's score, which decides between matches of one q-value.
+    Rescored,
     /// That of `spectramesh identify`: `confident`, or another word.
     OurVerdict,
     /// MaxQuant's: `+` if the scan's best sequence has passed its filter.

@@ -36,6 +36,8 @@ pub(super) struct Match {
     pub fault: Option<String>,
     pub q_value: Option<f64>,
     pub score: Option<Score>,
+    /// Percolator's score. Higher is better.
+    pub rescored: Option<f64>,
     pub decoy: bool,
     /// If it is a decoy, then only by a protein's name that a target could have too.
     pub may_be_target: bool,

@@ -9,6 +9,7 @@ use super::role::Role;
 use super::row::Match;
 use super::{ColumnChoice, TableRules, runs};
 use crate::numbered_names::NameSurvey;
+use crate::readers::Readers;
 use crate::reference::Reference;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
@@ -29,6 +30,8 @@ pub struct Summary {
     pub matches: u64,
     /// The targets among them that pass the cut.
     pub passing: u64,
+    /// The decoys that pass it too.
+    pub passing_decoys: u64,
     /// Those that pass the cut, but that the file itself rejects.
     pub rejected: u64,
     /// Of any target.
@@ -38,6 +41,9 @@ pub struct Summary {
 #[derive(Clone, Default)]
 pub(super) struct Table {
     pub summary: Summary,
+    pub readers: Readers,
+    /// The rows' differences in mass are not the engine's own, but were worked out.
+    pub has_implied_differences: bool,
     max_q: Option<f64>,
     ignores_masses: bool,
     ignores_shifts: bool,
@@ -66,7 +72,8 @@ impl Table {
         let [ignores_masses, ignores_shifts] =
             IGNORABLE.map(|role| rules.columns.iter().any(|choice| choice.leaves_out(role)));
         let summary = Summary { format, ..Summary::default() };
-        Self { summary, max_q: rules.max_q, ignores_masses, ignores_shifts, ..Self::default() }
+        let (readers, max_q) = (rules.peptides.readers, rules.max_q);
+        Self { summary, readers, max_q, ignores_masses, ignores_shifts, ..Self::default() }
     }
 
     pub fn obeys(choice: &ColumnChoice) -> bool {
@@ -178,7 +185,10 @@ impl Table {
     /// A held row is a later rank, unless its id is one of `titles`.
     pub fn cut_with_titles(self, titles: &HashSet<String>) -> Result<Self, String> {
         let is_title = |it: &Reference| matches!(it, Reference::Title(id) if titles.contains(id));
-        self.cut(|row| row.references.iter().any(is_title))
+        let has_title = |row: &Match| row.references.iter().any(is_title);
+        // Where ids are titles, those of decoys may bear a mark, and end in no rank either.
+        let are_titles = self.readers > Readers::Of040 && self.held.iter().any(has_title);
+        self.cut(|row| has_title(row) || are_titles && row.decoy)
     }
 
     /// Makes the cut, once the ranks are settled. `is_first` is asked of each held row.
@@ -214,6 +224,7 @@ impl Table {
         }
         self.summary.rejected = self.matches.extract_if(.., |row| row.rejected).count() as u64;
         self.summary.passing = self.matches.iter().filter(|row| !row.decoy).count() as u64;
+        self.summary.passing_decoys = self.matches.len() as u64 - self.summary.passing;
         Ok(self)
     }
 
@@ -231,6 +242,9 @@ impl Table {
             }
             self.matches.retain(|row| row.run == run);
             self.repeated_runs.retain(|repeated| repeated == run);
+        }
+        if self.has_implied_differences {
+            super::checks::forget_differences_of_windows(&mut self.matches);
         }
         super::checks::remove_bias(&mut self.matches);
         Ok(RunRows { matches: self.matches, is_declared_twice: !self.repeated_runs.is_empty() })

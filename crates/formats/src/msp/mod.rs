@@ -48,14 +48,14 @@ impl Entries<'_> {
                 let name = fields::string(line.text[NAME.len()..].trim_ascii());
                 let title = Some(name).filter(|name| !name.is_empty());
                 let mut record = Record { title, ..Record::starting_at(index, line.number) };
-                if follows_block && self.readers == Readers::Current {
+                if follows_block && self.readers > Readers::Of030 {
                     record.note(Err(Fault::FieldsBeforeName), None);
                 }
                 return Ok(Some(record));
             }
             if follows_block || !is_comment(line.text) && describes_an_entry(line.text) {
                 block_end = Some(line.number);
-                if index > 0 && self.readers == Readers::Current && read_alone(line.text).1.decoy {
+                if index > 0 && self.readers > Readers::Of030 && read_alone(line.text).1.decoy {
                     stray_mark = Some(here(Fault::Stray(excerpt(line.text))));
                 }
             }
@@ -78,6 +78,7 @@ impl Entries<'_> {
         let mut header = Header { writer, readers: self.readers, ..Header::default() };
         loop {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
+                record.end_peaks(header.announced_peaks, self.readers);
                 let (peaks, announced) = (&record.peaks, header.announced_peaks);
                 let breaks_off = peaks.breaks_off(announced, &self.lines);
                 if peaks.is_cut_off(announced) || self.is_spectrasts && breaks_off {
@@ -97,6 +98,7 @@ impl Entries<'_> {
                 || (!record.peaks.is_empty() && (text.contains(&b':') || is_cut_name(&line)))
             {
                 self.lines.put_back();
+                record.end_peaks(header.announced_peaks, self.readers);
                 break;
             } else if let Some((key, value)) = split_at(text, b':') {
                 header.read(&mut record, key, value)
@@ -181,6 +183,8 @@ impl Header {
             record.decoy |= starts_with(value, "DECOY");
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
             record.add_decoy_mark(value, self.readers);
+        } else if fields::names_a_q_value(key) {
+            record.q_value = fields::q_value(value);
         } else {
             record.proteins.offer(key, value, self.readers);
         }

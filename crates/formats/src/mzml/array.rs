@@ -10,6 +10,9 @@ use crate::expansion::Expansion;
 use crate::problem::{Fault, MAX_PEAKS};
 
 const MAX_BYTES: usize = MAX_PEAKS * size_of::<f64>();
+/// The number of the latest compression that is known here. Any later term of an array may be one
+/// too, and its numbers would then pass for masses.
+const LATEST_TERM: u32 = 1_003_785;
 
 #[derive(Clone, Copy)]
 pub(super) enum Quantity {
@@ -74,12 +77,16 @@ impl Array {
             "1002314" | "1002748" | "1003785" => self.numpress = Some(Numpress::ShortLogged),
             _ => {}
         }
+        if matches!(self.compression, Some(Compression::Unsupported)) {
+            return;
+        }
         // Numpress with zlib is one term in new files, and two in old ones.
         self.compression = Some(match term {
             "1000574" | "1002746" | "1002747" | "1002748" | "1003088" => Compression::Zlib,
             "1003780" | "1003783" | "1003784" | "1003785" => Compression::Zstd,
             "1003781" => Compression::ShuffledZstd,
             "1003089" | "1003090" | "1003782" => Compression::Unsupported,
+            _ if term.parse().is_ok_and(|it: u32| it > LATEST_TERM) => Compression::Unsupported,
             _ => return,
         });
     }

@@ -2,7 +2,8 @@
 
 use super::modification::Modification;
 use super::notation::{self, alternatives};
-use super::{Peptide, PeptideError, SiteList};
+use super::{Peptide, PeptideError, SiteList, peptideshaker};
+use crate::readers::Readers;
 use crate::text::excerpt;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -21,6 +22,8 @@ pub(crate) enum Notation {
     Discoverer,
     /// `PEM(+15.99)A(sub G)K`, where the A has taken a G's place.
     Peaks,
+    /// `PEMK` beside `Oxidation of M(3)`, or else `NH2-PEM<ox>K-COOH`.
+    PeptideShaker,
     /// As ours, but MSFragger puts the charge before the next residue: `K.PEPK2.A`.
     Percolator,
 }
@@ -46,45 +49,72 @@ pub(crate) fn names_no_modification(list: &str) -> bool {
     nothing.iter().any(|word| word.eq_ignore_ascii_case(list))
 }
 
+/// What a row says of its peptide.
+#[derive(Clone, Copy)]
+pub(crate) struct Spelling<'a> {
+    pub text: &'a str,
+    /// A bare sequence beside `text`.
+    pub plain: Option<&'a str>,
+    pub list: Option<&'a str>,
+    /// A cell that may name its modifications, without their sites.
+    pub names: Option<&'a str>,
+}
+
 impl Notation {
-    /// Also says whether the list was understood. `plain` is a bare sequence beside `text`.
-    pub fn read(self, text: &str, plain: Option<&str>, list: Option<&str>) -> (Parsed, bool) {
+    /// Also says whether the list was understood.
+    pub fn read(self, readers: Readers, spelling: Spelling<'_>) -> (Parsed, bool) {
+        let Spelling { text, plain, list, names } = spelling;
+        let read = |text: &str, list| Peptide::read_as(readers, text, list);
         let sites = list.unwrap_or_default();
         let peptide = match (self, text.as_bytes()) {
-            (Self::MaxQuant, _) => Peptide::in_table(&spell_out(text, sites)),
-            (Self::FragPipe, _) => fragpipe(text, plain.unwrap_or(text), sites),
+            (Self::MaxQuant, _) => read(&spell_out(text, sites), SiteList::NONE),
+            (Self::FragPipe, _) => fragpipe(readers, text, plain.unwrap_or(text), sites),
             // The list is whole, and the sequence shows a variable mass even if it only undoes a fixed one.
             (Self::Comet, _) if sites.contains("_S_") && sites.contains("_V_-") => {
-                Peptide::with_list(plain.unwrap_or(text), SiteList::Comet(sites))
+                read(plain.unwrap_or(text), SiteList::Comet(sites))
             }
-            (Self::Comet, _) => Peptide::with_list(text, SiteList::Comet(sites)),
-            (Self::MetaMorpheus, _) => metamorpheus(text),
+            (Self::Comet, _) => read(text, SiteList::Comet(sites)),
+            (Self::MetaMorpheus, _) => metamorpheus(readers, text),
             (Self::Discoverer, _) => {
                 let residues = text.split('.').nth(1).unwrap_or(text).to_ascii_uppercase();
-                Peptide::with_list(&residues, SiteList::Discoverer(sites))
+                read(&residues, SiteList::Discoverer(sites))
             }
             (Self::Peaks, _) => {
                 // PEAKS rounds, so its phosphate is +79.97. A tool that cuts digits off writes +79.96.
                 let text = text.replace("(+79.96)", "(Sulfo)");
                 let mut parts = text.split("(sub ");
                 let first = parts.next().unwrap_or_default().to_owned();
-                Peptide::in_table(&parts.fold(first, |all, it| all + it.get(2..).unwrap_or(")")))
+                let text = parts.fold(first, |all, it| all + it.get(2..).unwrap_or(")"));
+                read(&text, SiteList::Names(names.unwrap_or_default()))
             }
+            (Self::PeptideShaker, _) => match plain.zip(list) {
+                Some((plain, list)) => peptideshaker::listed(readers, plain, list),
+                None => peptideshaker::tagged(readers, text),
+            },
             (Self::Percolator, [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-']) => {
-                return with_any_list(&text[..text.len() - 2], list);
+                return with_any_list(
+                    readers,
+                    Spelling { text: &text[..text.len() - 2], ..spelling },
+                );
             }
-            (Self::Ours | Self::Percolator, _) => return with_any_list(text, list),
+            (Self::Ours | Self::Percolator, _) => return with_any_list(readers, spelling),
         };
         (peptide, true)
     }
 }
 
-fn with_any_list(text: &str, list: Option<&str>) -> (Parsed, bool) {
-    let Some(list) = list else { return (Peptide::in_table(text), true) };
+fn with_any_list(
+    readers: Readers,
+    Spelling { text, list, names, .. }: Spelling<'_>,
+) -> (Parsed, bool) {
+    let with_names = |names: Option<&str>| {
+        Peptide::read_as(readers, text, SiteList::Names(names.unwrap_or_default()))
+    };
+    let Some(list) = list else { return (with_names(names), true) };
     let shown = notation::parse(&notation::without_flanks(text))
         .map_or(Vec::new(), |draft| draft.modifications);
     let Some(sites) = SiteList::recognise(list, shown.is_empty()) else {
-        return (Peptide::in_table(text), false);
+        return (with_names(Some(list)), false);
     };
     // A number that Unimod does not know may be a site's probability, and must not replace a name.
     let keeps_names = |peptide: Peptide| {
@@ -94,17 +124,17 @@ fn with_any_list(text: &str, list: Option<&str>) -> (Parsed, bool) {
             merged.iter().any(|(site, it)| matches!(it, Modification::Shift(_)) && was_named(site));
         if is_replaced { Err(PeptideError::Site(excerpt(list))) } else { Ok(peptide) }
     };
-    (Peptide::with_list(text, sites).and_then(keeps_names), true)
+    (Peptide::read_as(readers, text, sites).and_then(keeps_names), true)
 }
 
 /// The list has exact masses. After a search with mass offsets, only the sequence may show one.
-fn fragpipe(modified: &str, plain: &str, list: &str) -> Parsed {
-    let listed = Peptide::with_list(plain, SiteList::FragPipe(list))?;
-    let shown = Peptide::with_list(modified, SiteList::FragPipe(list)).ok();
+fn fragpipe(readers: Readers, modified: &str, plain: &str, list: &str) -> Parsed {
+    let listed = Peptide::read_as(readers, plain, SiteList::FragPipe(list))?;
+    let shown = Peptide::read_as(readers, modified, SiteList::FragPipe(list)).ok();
     Ok(shown.filter(|it| (it.known_mass() - listed.known_mass()).abs() > 0.5).unwrap_or(listed))
 }
 
-fn metamorpheus(text: &str) -> Parsed {
+fn metamorpheus(readers: Readers, text: &str) -> Parsed {
     if text.contains('|') {
         return Err(PeptideError::Several);
     }
@@ -112,7 +142,8 @@ fn metamorpheus(text: &str) -> Parsed {
     let with_accession = |text: String, (name, accession): &(&str, u32)| {
         text.replace(&format!(":{name} on "), &format!("|UNIMOD:{accession}|"))
     };
-    Peptide::in_table(&METAMORPHEUS_NAMES.iter().fold(text.to_owned(), with_accession))
+    let text = METAMORPHEUS_NAMES.iter().fold(text.to_owned(), with_accession);
+    Peptide::read_as(readers, &text, SiteList::NONE)
 }
 
 /// MaxQuant up to 1.6.7 writes the first two letters of a modification's name, and lists the names.

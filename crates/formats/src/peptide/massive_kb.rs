@@ -23,7 +23,7 @@ impl Peptide {
         let mut lacking = (mz - PROTON) * f64::from(charge) - self.known_mass;
         let is_free = draft.modifications.iter().all(|it| it.0 != Site::NTerminus);
         // As under its full name, it takes a free N-terminus sooner than a side chain but a lysine's.
-        let mut may_move = is_free && draft.residues[0] != b'K' && readers == Readers::Current;
+        let mut may_move = is_free && draft.residues[0] != b'K' && readers > Readers::Of030;
         for (site, label) in draft.modifications.iter_mut().filter(|it| it.1.name() == "TMT") {
             lacking -= known(LABEL).mass - known("TMT").mass;
             if *site == Site::Residue(0) && std::mem::take(&mut may_move) {
@@ -47,7 +47,7 @@ impl Peptide {
         });
         // Those searches also put the label beside an acetyl, and such precursors are less exact.
         let mut at_terminus = draft.modifications.iter().filter(|it| it.0 == Site::NTerminus);
-        let is_beside_acetyl = readers == Readers::Current
+        let is_beside_acetyl = readers > Readers::Of030
             && !is_free
             && at_terminus.all(|it| it.1.name() == "Acetyl")
             && (lacking - known(LABEL).mass).abs() <= BESIDE_ACETYL_DA;

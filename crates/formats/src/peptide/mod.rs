@@ -13,24 +13,28 @@ mod massive_kb;
 mod merged;
 mod modification;
 mod notation;
+mod peptideshaker;
 mod placing;
 mod precursor;
 mod rivals;
 mod site_list;
+mod stacked;
 mod sums;
 mod unimod;
 
 use spectra::Entry;
 
 pub use self::composition::{Composition, PlacedModification};
-pub(crate) use self::engines::{Notation, names_no_modification};
+pub(crate) use self::engines::{Notation, Spelling, names_no_modification};
 pub use self::fixed::{FixedModification, FixedModificationError};
 pub(crate) use self::ions::{Ions, Tolerance};
 pub use self::merged::former_name;
 use self::modification::Modification;
 pub(crate) use self::modification::{mass_of, other_isomer, shift};
+use self::notation::Scanned;
 pub(crate) use self::notation::alternatives;
-pub(crate) use self::precursor::{EXACT_DA, Mismatch};
+use self::placing::Placing;
+pub(crate) use self::precursor::{EXACT_DA, Mismatch, SEARCH_TOLERANCE};
 pub(crate) use self::rivals::Rival;
 pub(crate) use self::site_list::{Origin, SiteList};
 use crate::readers::Readers;
@@ -83,8 +87,11 @@ pub struct Peptide {
     charge: Option<u8>,
     known_mass: f64,
     has_hidden_mass: bool,
+    has_known_residue: bool,
     /// Release 0.3.0 made another peptide of its spelling.
     pub(crate) is_read_anew: bool,
+    /// What else its spelling may mean, which only its mass can tell.
+    other_readings: Vec<Peptide>,
 }
 
 impl PartialEq for Peptide {
@@ -96,20 +103,18 @@ impl PartialEq for Peptide {
 impl Peptide {
     /// As in a file, except that a name under which some release saved a peptide stays as it is.
     pub fn parse(text: &str) -> Result<Self, PeptideError> {
-        let literal = notation::parse(text)?.finish()?;
-        if literal.proforma == text.trim() { Ok(literal) } else { Self::in_table(text) }
+        match notation::parse(text).and_then(Draft::finish) {
+            Ok(literal) if literal.proforma == text.trim() => Ok(literal),
+            _ => Self::in_table(text),
+        }
     }
 
     /// As it is saved today from a file that spells it so.
     pub fn in_table(text: &str) -> Result<Self, PeptideError> {
-        Self::with_list(text, SiteList::NONE)
+        Self::read_as(Readers::Current, text, SiteList::NONE)
     }
 
-    /// For formats that list the modifications apart from the sequence.
-    pub(crate) fn with_list(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
-        Self::read_as(Readers::Current, text, list)
-    }
-
+    /// `list` is for formats that give the modifications apart from the sequence.
     pub(crate) fn read_as(
         readers: Readers,
         text: &str,
@@ -119,16 +124,38 @@ impl Peptide {
             return Err(PeptideError::TooLong);
         }
         let inner = match readers {
-            Readers::Current => notation::without_flanks(text),
             Readers::Of030 => text.into(),
+            Readers::Of040 => notation::without_flanks(text),
+            Readers::Current => notation::with_c_terminus_inside(notation::without_flanks(text)),
         };
-        let mut scanned = notation::scan(&inner, usize::MAX)?;
-        let (listed, is_listed_anew) = list.parse(&scanned.residues, readers)?;
-        let is_split = listed.is_empty() && readers == Readers::Current && scanned.split_sum();
-        let mut draft = scanned.place(readers)?;
-        draft.is_read_anew |= is_listed_anew || is_split || inner != text;
-        draft.add_listed(listed);
-        draft.finish()
+        let scanned = notation::scan(&inner, usize::MAX)?;
+        let read = |mut scanned: Scanned<'_>| {
+            let named = match list {
+                _ if readers <= Readers::Of040 || list.is_empty() => Vec::new(),
+                SiteList::Names(names) => modification::named_in(alternatives(names)),
+                _ => modification::named_in(scanned.tags()),
+            };
+            let (listed, is_listed_anew) =
+                list.parse(Placing::on(&scanned.residues, readers, &named))?;
+            let is_split = listed.is_empty() && readers > Readers::Of030 && scanned.split_sum();
+            let mut draft = scanned.place(readers, &named)?;
+            draft.is_read_anew |= is_listed_anew || is_split || inner != text;
+            draft.add_listed(listed);
+            draft.finish()
+        };
+        let other = if readers > Readers::Of040 { scanned.with_whole_masses() } else { None };
+        Ok(read(scanned)?.or_any_of(other.and_then(|it| read(it).ok())))
+    }
+
+    fn or_any_of(mut self, others: impl IntoIterator<Item = Self>) -> Self {
+        self.other_readings = others.into_iter().filter(|it| *it != self).collect();
+        self
+    }
+
+    /// Of all that its spelling may mean, the one whose `miss` is least.
+    pub(crate) fn best_reading(mut self, miss: impl Fn(&Self) -> f64) -> Self {
+        let others = std::mem::take(&mut self.other_readings);
+        others.into_iter().fold(self, |best, it| if miss(&it) < miss(&best) { it } else { best })
     }
 
     /// Proteome Discoverer keeps a protein's first methionine, and lists its loss as a modification.
@@ -234,6 +261,11 @@ impl Peptide {
             }
             ref others => others.len() > 1,
         }
+    }
+
+    /// Whether any residue is more than a placeholder such as `X`.
+    pub fn has_known_residue(&self) -> bool {
+        self.has_known_residue
     }
 
     /// The neutral monoisotopic mass, less any modification whose mass is unknown.
@@ -362,7 +394,9 @@ impl Draft {
             charge: self.charge,
             known_mass,
             has_hidden_mass,
+            has_known_residue: self.residues.iter().any(|it| !b"BJXZ".contains(it)),
             is_read_anew: self.is_read_anew,
+            other_readings: Vec::new(),
         })
     }
 }

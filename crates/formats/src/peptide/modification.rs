@@ -5,6 +5,8 @@ use super::{PeptideError, Place, Placed, Site, WATER, residue_mass};
 use crate::text::excerpt;
 
 const HYDROGEN: f64 = 1.007_825_032;
+/// No modification takes more than a side chain away.
+const GREATEST_LOSS: f64 = 50.0;
 
 #[derive(Clone, Debug)]
 pub(super) enum Modification {
@@ -165,7 +167,7 @@ pub(super) fn is_mass(spelling: &str) -> bool {
 }
 
 /// How many decimals a plain number has; `None` for any other text.
-fn decimals(text: &str) -> Option<usize> {
+pub(super) fn decimals(text: &str) -> Option<usize> {
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let digits = whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
@@ -186,12 +188,7 @@ fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> 
     if text.starts_with(['+', '-']) {
         return known(mass).or_else(|| Some(Modification::Shift(text.to_owned())));
     }
-    let unmodified = match place.site {
-        Site::Residue(_) => residue_mass(place.residue),
-        Site::NTerminus => HYDROGEN,
-        Site::CTerminus => WATER - HYDROGEN,
-        Site::Unlocalised => 0.0,
-    };
+    let unmodified = unmodified_mass(place);
     let shift = mass - unmodified;
     if decimals > 0 {
         let is_usual = |it: &Modification| unimod::is_usual(it.name(), place);
@@ -205,10 +202,52 @@ fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> 
             .or(as_whole)
             .or_else(|| from_mass(&format!("+{text}"), decimals, place));
     }
-    // No modification takes more than a side chain away.
-    let is_whole_mass = mass > unmodified - 50.0;
+    let is_whole_mass = mass > unmodified - GREATEST_LOSS;
     let fallback = format!("{:+.0}", if is_whole_mass { shift } else { mass });
     known(shift).or_else(|| known(mass)).or_else(|| from_mass(&fallback, 0, place))
+}
+
+fn unmodified_mass(place: Place) -> f64 {
+    match place.site {
+        Site::Residue(_) => residue_mass(place.residue),
+        Site::NTerminus => HYDROGEN,
+        Site::CTerminus => WATER - HYDROGEN,
+        Site::Unlocalised => 0.0,
+    }
+}
+
+/// The shift that a mass with decimals and no sign stands for, if it may be the whole of its site.
+pub(super) fn as_whole_mass(text: &str, site: Site, residues: &[u8]) -> Option<String> {
+    let decimals = decimals(text).filter(|&it| it > 0 && !text.starts_with(['+', '-']))?;
+    let place = site.within(residues);
+    let added = text.parse::<f64>().ok()? - unmodified_mass(place);
+    // The two readings of the N-terminus are an isotope step apart, so a name outweighs the precursor.
+    let is_settled = site == Site::NTerminus && from_mass(text, decimals, place)?.is_known();
+    (added > -GREATEST_LOSS && !is_settled).then(|| shift(added, decimals))
+}
+
+/// Those of these spellings that are Unimod's names.
+pub(super) fn named_in<'a>(spellings: impl Iterator<Item = &'a str>) -> Vec<&'static Known> {
+    const MOST: usize = 64;
+    let anywhere = Site::Unlocalised.within(b"X");
+    spellings.take(MOST).filter_map(|it| from_name(it.trim(), anywhere)).collect()
+}
+
+/// One of those `named` elsewhere in the entry that a mass may stand for. A mass alone cannot tell
+/// isomers apart, nor labels that it rounds alike.
+pub(super) fn among_named(
+    text: &str,
+    (site, guess): &Placed,
+    named: &[&'static Known],
+    residues: &[u8],
+) -> Option<&'static Known> {
+    // A sum that was taken apart has more digits than the file gave.
+    let tolerance = unimod::tolerance(decimals(text.trim())?).max(0.002);
+    let (mass, place) = (guess.mass()?, site.within(residues));
+    let fitting = named.iter().filter(|it| (it.mass - mass).abs() <= tolerance && it.fits(place));
+    let mut fitting = fitting.copied();
+    let only = fitting.next()?;
+    fitting.all(|other| other.name == only.name).then_some(only)
 }
 
 fn from_name(text: &str, place: Place) -> Option<&'static Known> {

@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 
-use super::modification::Termini;
+use super::modification::{Termini, as_whole_mass};
 use super::placing::Placing;
+use super::unimod::Known;
 use super::{Draft, PeptideError, Site, sums};
 use crate::readers::Readers;
 use crate::text::excerpt;
@@ -48,13 +49,22 @@ pub(super) fn without_flanks(text: &str) -> Cow<'_, str> {
     }
 }
 
+/// AlphaPeptDeep writes the C-terminus's modification after the closing underscore: `_PEPK_[Amidated]`.
+pub(super) fn with_c_terminus_inside(text: Cow<'_, str>) -> Cow<'_, str> {
+    match text.strip_prefix('_').and_then(|rest| rest.rsplit_once("_[")) {
+        Some((chain, terminus)) => format!("_{chain}-[{terminus}").into(),
+        None => text,
+    }
+}
+
 pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
     parse_within(text, usize::MAX)
 }
 
 /// Nearly all the work is looking up the spellings of tags, so it gives up before that if they are many.
 pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, PeptideError> {
-    scan(text, max_spellings)?.place(Readers::Current)
+    // It takes a name that is stored as it is, with none of the later corrections.
+    scan(text, max_spellings)?.place(Readers::Of040, &[])
 }
 
 pub(super) fn scan(text: &str, max_spellings: usize) -> Result<Scanned<'_>, PeptideError> {
@@ -79,17 +89,32 @@ pub(super) fn scan(text: &str, max_spellings: usize) -> Result<Scanned<'_>, Pept
     if scanner.tags.len() > MAX_TAGS || spellings.count() > max_spellings {
         return Err(PeptideError::TooLong);
     }
-    Ok(Scanned { residues: scanner.residues, tags: scanner.tags, charge })
+    let tags = scanner.tags.into_iter().map(|(site, tag)| (site, tag.into())).collect();
+    Ok(Scanned { residues: scanner.residues, tags, charge })
 }
 
 /// A peptide whose modifications are still as they were written.
 pub(super) struct Scanned<'a> {
     pub residues: Vec<u8>,
-    tags: Vec<(Site, &'a str)>,
+    tags: Vec<(Site, Cow<'a, str>)>,
     charge: Option<u8>,
 }
 
 impl Scanned<'_> {
+    pub fn tags(&self) -> impl Iterator<Item = &str> {
+        self.tags.iter().map(|(_, tag)| &**tag)
+    }
+
+    /// As a tool means it whose masses without a sign include their residue or terminus.
+    pub fn with_whole_masses(&self) -> Option<Self> {
+        let shifts = self.tags.iter().map(|(site, tag)| as_whole_mass(tag, *site, &self.residues));
+        shifts.clone().flatten().next()?;
+        let tags = shifts
+            .zip(&self.tags)
+            .map(|(shift, (site, tag))| (*site, shift.map_or(tag.clone(), Cow::from)));
+        Some(Self { residues: self.residues.clone(), tags: tags.collect(), charge: self.charge })
+    }
+
     /// Takes a shift on the first residue apart, if it is all that the peptide's front has.
     pub fn split_sum(&mut self) -> bool {
         let mut front =
@@ -99,17 +124,17 @@ impl Scanned<'_> {
             && let Some([terminal, side_chain]) =
                 sums::split(mass, self.residues[0], Readers::Current)
         {
-            *tag = side_chain;
-            self.tags.push((Site::NTerminus, terminal));
+            *tag = side_chain.into();
+            self.tags.push((Site::NTerminus, terminal.into()));
             return true;
         }
         false
     }
 
-    pub fn place(self, readers: Readers) -> Result<Draft, PeptideError> {
+    pub fn place(self, readers: Readers, named: &[&'static Known]) -> Result<Draft, PeptideError> {
         let Self { residues, tags, charge } = self;
-        let mut placing = Placing::on(&residues, readers);
-        tags.into_iter().try_for_each(|(site, tag)| placing.add(tag, site, Termini::Distinct))?;
+        let mut placing = Placing::on(&residues, readers, named);
+        tags.into_iter().try_for_each(|(site, tag)| placing.add(&tag, site, Termini::Distinct))?;
         let (modifications, is_read_anew) = placing.finish();
         Ok(Draft { residues, modifications, charge, is_read_anew })
     }

@@ -1,7 +1,10 @@
 //! The modifications of one peptide, whose sites at its front depend on each other.
 
-use super::modification::{Modification, Termini, as_named, is_mass, resolve};
-use super::{PeptideError, Placed, Site};
+use super::modification::{
+    Modification, Termini, among_named, as_named, decimals, is_mass, resolve,
+};
+use super::unimod::Known;
+use super::{PeptideError, Placed, Site, stacked};
 use crate::readers::Readers;
 
 const FIRST: Site = Site::Residue(0);
@@ -11,19 +14,27 @@ pub(super) struct Placing<'a> {
     pub readers: Readers,
     /// Release 0.3.0 made something else of one of them.
     pub is_read_anew: bool,
+    /// What the entry names apart from these.
+    named: &'a [&'static Known],
     placed: Vec<Placed>,
+    /// For each of `placed` that was written as a mass, its decimals.
+    decimals: Vec<Option<usize>>,
     /// Places in `placed` of those that, as they were written, may be the first residue's or the N-terminus's.
     either: Vec<usize>,
 }
 
 impl<'a> Placing<'a> {
-    pub fn on(residues: &'a [u8], readers: Readers) -> Self {
-        Self { residues, readers, is_read_anew: false, placed: Vec::new(), either: Vec::new() }
+    pub fn on(residues: &'a [u8], readers: Readers, named: &'a [&'static Known]) -> Self {
+        let (placed, decimals, either) = Default::default();
+        Self { residues, readers, is_read_anew: false, named, placed, decimals, either }
     }
 
     pub fn add(&mut self, text: &str, site: Site, termini: Termini) -> Result<(), PeptideError> {
         let mut placed = resolve(text, site, self.residues, termini)?;
-        if self.readers == Readers::Current
+        if let Some(known) = among_named(text, &placed, self.named, self.residues) {
+            placed = resolve(known.name, placed.0, self.residues, Termini::Conflated)?;
+        }
+        if self.readers > Readers::Of030
             && let Some(named) = as_named(text, &placed, self.residues)
         {
             self.is_read_anew |= (named.0, named.1.name()) != (placed.0, placed.1.name());
@@ -36,6 +47,7 @@ impl<'a> Placing<'a> {
             self.either.push(self.placed.len());
         }
         self.placed.push(placed);
+        self.decimals.push(decimals(text.trim()));
         Ok(())
     }
 
@@ -54,6 +66,9 @@ impl<'a> Placing<'a> {
     /// Also says whether any is read anew.
     pub fn finish(mut self) -> (Vec<Placed>, bool) {
         self.share_front();
+        if self.readers > Readers::Of040 {
+            self.placed = stacked::add_up(self.placed, self.decimals, self.residues);
+        }
         (self.placed, self.is_read_anew)
     }
 

@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use super::{Draft, FixedModification, PROTON, Peptide, Site, notation, unimod};
 
 /// Room for a precursor that was picked three isotope peaks too high, or that is an average mass.
-const MAX_DIFFERENCE_DA: f64 = 4.0;
+pub(super) const MAX_DIFFERENCE_DA: f64 = 4.0;
+/// The precursor tolerance of a standard search.
+pub(crate) const SEARCH_TOLERANCE: f64 = 20e-6;
 /// Each choice among so many fixed modifications is tried.
 const MAX_OPTIONAL_FIXED: usize = 6;
 pub(super) const ISOTOPE_STEP: f64 = 1.003_35;
@@ -66,6 +68,24 @@ impl Peptide {
     pub(crate) fn lacks_fixed_at(&self, mass: f64, fixed: &[FixedModification]) -> bool {
         let whole = self.clone().with_fixed(fixed);
         whole.is_ok_and(|it| !it.may_weigh(mass, &[])) && self.may_weigh(mass, fixed)
+    }
+
+    /// How far it is from a precursor, with the `fixed` modifications.
+    pub(crate) fn miss(&self, precursor_mz: f64, charge: u8, fixed: &[FixedModification]) -> f64 {
+        let mass = self.clone().with_fixed(fixed).map_or(self.known_mass, |it| it.known_mass);
+        ((precursor_mz - PROTON) * f64::from(charge) - mass).abs()
+    }
+
+    /// Its own m/z, if a search for that would miss an entry at `precursor_mz`. A rounded mass, or a
+    /// letter that stands for two residues, gives no m/z that is better than the file's.
+    pub(crate) fn mz_in_place_of(&self, precursor_mz: f64, charge: u8) -> Option<f64> {
+        let own_mz = self.known_mass / f64::from(charge) + PROTON;
+        let is_exact = || {
+            let has_means = |it: Draft| it.residues.iter().any(|it| b"BZ".contains(it));
+            self.rounding() <= SEARCH_TOLERANCE * self.known_mass
+                && !notation::parse(&self.proforma).is_ok_and(has_means)
+        };
+        ((precursor_mz - own_mz).abs() > SEARCH_TOLERANCE * own_mz && is_exact()).then_some(own_mz)
     }
 
     /// Compares known masses only; see [`Self::has_hidden_mass`].

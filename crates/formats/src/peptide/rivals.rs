@@ -1,9 +1,14 @@
 //! Forms of a peptide that a search takes for it, since they differ by isotope steps or by a rounding.
 //! `journal/bugs/R19-ions-show-another-form.md` has the measurements.
 
-use super::Composition;
+use std::fmt;
+
+use spectra::Spectrum;
+
 use super::ions::{MIN_IONS, TOLERANCES, count_explained, ions_of, ladder, strongest};
-use super::precursor::{EXACT_DA, ISOTOPE_STEP};
+use super::precursor::{EXACT_DA, ISOTOPE_STEP, MAX_DIFFERENCE_DA, SEARCH_TOLERANCE};
+use super::{Composition, PROTON, Peptide};
+use crate::readers::Readers;
 
 /// Under half of what parts a deamidation from an isotope step.
 const SHARP_DA: f64 = 0.008;
@@ -18,10 +23,12 @@ const NEAR_ISOBARS: [(&str, &str, f64); 4] = [
     ("Dimethyl", "Formyl", -CH4_OVER_O),
 ];
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Rival {
     /// What the peptide lacks.
     Unreported(&'static str),
+    /// It lacks so much somewhere, and no name explains that.
+    Shifted(f64),
     Misnamed {
         written: &'static str,
         shown: &'static str,
@@ -31,9 +38,24 @@ pub(crate) enum Rival {
 impl Rival {
     pub const DEAMIDATION: f64 = 0.984_016;
 
+    /// For a library's entry.
+    pub fn in_entry(peptide: &Peptide, spectrum: &Spectrum, charge: u8) -> Option<Self> {
+        let (parts, mass) = (Composition::of(peptide.proforma()).ok()?, peptide.known_mass());
+        let excess = (spectrum.precursor_mz - PROTON) * f64::from(charge) - mass;
+        Self::find(
+            Readers::Current,
+            &parts,
+            mass,
+            [excess; 2],
+            charge,
+            [&spectrum.mz, &spectrum.intensity],
+        )
+    }
+
     /// One that both the precursor and the ions bear out. `excesses` say how much heavier than the
     /// peptide's `mass` the precursor was measured.
     pub fn find(
+        readers: Readers,
         peptide: &Composition,
         mass: f64,
         excesses: [f64; 2],
@@ -44,14 +66,26 @@ impl Rival {
             let mut misses = excesses.iter().flat_map(|excess| {
                 (0..=3).map(move |steps| excess - shift - f64::from(steps) * ISOTOPE_STEP)
             });
-            misses.any(|miss| miss.abs() <= EXACT_DA.max(mass * 20e-6))
+            misses.any(|miss| miss.abs() <= EXACT_DA.max(mass * SEARCH_TOLERANCE))
         };
         let mut rivals = Self::all_of(peptide);
         rivals.retain(|(_, _, shift)| is_measured(*shift));
-        rivals.first()?;
+        let unnamed = if readers > Readers::Of040 { unnamed_shifts(excesses) } else { Vec::new() };
+        if rivals.is_empty() && unnamed.is_empty() {
+            return None;
+        }
         let (peaks, (residues, shifts)) = (strongest(peaks), ladder(peptide, mass));
         let [narrow, wide] = TOLERANCES;
         let own = count_explained(&peaks, &ions_of(&residues, &shifts, charge), narrow);
+        for shift in unnamed {
+            // No site can do better than all the ions do, both with the shift and without.
+            let either = Vec::from_iter(shifts.iter().flat_map(|&it| [it, it + shift]));
+            if count_explained(&peaks, &ions_of(&residues, &either, charge), SHARP_DA) >= own + LEAD
+            {
+                rivals
+                    .extend((0..residues.len()).map(|at| (Self::Shifted(shift), [at, at], shift)));
+            }
+        }
         rivals.into_iter().find_map(|(rival, sites, shift)| {
             let mut residues = residues.clone();
             sites.into_iter().for_each(|at| residues[at] += shift / 2.0);
@@ -81,5 +115,28 @@ impl Rival {
             Some((Self::Misnamed { written, shown }, [at, at], shift))
         });
         amides.chain(bridges).chain(misnamed).collect()
+    }
+}
+
+/// What a peptide would lack if its precursor is so much heavier, and no isotope peak of it.
+fn unnamed_shifts(excesses: [f64; 2]) -> Vec<f64> {
+    /// The fragments of a heavy isotope peak are heavy too, and must not pass for shifted ones.
+    const NEAR_ISOTOPE_DA: f64 = 1.5 * SHARP_DA;
+    let steps = || (0..=3).map(|steps| f64::from(steps) * ISOTOPE_STEP);
+    let is_isotope = |excess: &f64| steps().any(|it| (excess - it).abs() <= NEAR_ISOTOPE_DA);
+    if excesses.iter().any(is_isotope) {
+        return Vec::new();
+    }
+    let shifts = steps().map(|it| excesses[0] - it);
+    shifts.filter(|it| (0.5..=MAX_DIFFERENCE_DA).contains(&it.abs())).collect()
+}
+
+impl fmt::Display for Rival {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unreported(what) => out.write_str(what),
+            Self::Shifted(shift) => write!(out, "a shift of {shift:+.3} Da"),
+            Self::Misnamed { written, shown } => write!(out, "{shown} in place of {written}"),
+        }
     }
 }

@@ -33,6 +33,8 @@ pub(crate) enum SiteList<'a> {
     Discoverer(&'a str),
     /// Positions from 1, with 0 for the N-terminus, and a name or a signed mass for each.
     Placed(&'a [(i64, String)]),
+    /// PEAKS's `Ethylation; Oxidation (M)`, which only says what the sequence's masses stand for.
+    Names(&'a str),
 }
 
 impl<'a> SiteList<'a> {
@@ -43,17 +45,20 @@ impl<'a> SiteList<'a> {
     /// Gives what [`Placing::finish`] does.
     pub(super) fn parse(
         self,
-        residues: &[u8],
-        readers: Readers,
+        mut placing: Placing<'_>,
     ) -> Result<(Vec<Placed>, bool), PeptideError> {
-        let mut placing = Placing::on(residues, readers);
         self.add_to(&mut placing)?;
         Ok(placing.finish())
+    }
+
+    pub(super) fn is_empty(self) -> bool {
+        matches!(self, Self::Placed([]) | Self::Pride("") | Self::Names(""))
     }
 
     fn add_to(self, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
         let list = match self {
             Self::Placed(list) => return placed(list, placing),
+            Self::Names(_) => return Ok(()),
             Self::Nist(list, _)
             | Self::MisspeltNist(list)
             | Self::Pride(list)
@@ -295,12 +300,12 @@ fn discoverer(item: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError>
     placing.add(name, site.ok_or_else(|| misfit(item))?, Termini::Distinct)
 }
 
-/// A variable mass comes on top of its site's fixed one, and the two are one modification, or none.
+/// 0.4.0 took all the masses of a site for one modification, or none.
 fn comet(list: &str, placing: &mut Placing<'_>) -> Result<(), PeptideError> {
     let mut sites = Vec::<(Site, Vec<&str>)>::new();
     for item in list.split(',') {
         let (site, mass) = comet_item(item.trim(), placing.residues)?;
-        match sites.iter_mut().find(|it| it.0 == site) {
+        match sites.iter_mut().find(|it| it.0 == site && placing.readers <= Readers::Of040) {
             Some((_, masses)) => masses.push(mass),
             None => sites.push((site, vec![mass])),
         }

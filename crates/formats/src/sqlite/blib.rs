@@ -3,13 +3,13 @@
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Row};
 
-use super::{Database, Peaks, Plain, Schema, begin_record, least, numbers, text};
-use crate::Format;
+use super::{Database, Peaks, Plain, Schema, begin_record, lacks_any, least, numbers, text};
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
 use crate::proteins::Proteins;
 use crate::readers::Readers;
 use crate::record::Record;
+use crate::{Format, fields};
 
 /// SQLite has no checksums, and the last page of a long row holds nothing but the end of its arrays.
 /// It is never less than about 430 bytes full, so one array has this many zeros if it is zeroed.
@@ -23,9 +23,11 @@ pub(super) const SCHEMA: Schema = Schema {
         ("Modifications", "RefSpectraID"),
         ("RefSpectraProteins", "RefSpectraId"),
         ("Proteins", "id"),
+        ("ScoreTypes", "id"),
     ],
-    next_row: "SELECT rowid, peptideSeq, peptideModSeq, precursorMZ, precursorCharge, id, numPeaks
-               FROM RefSpectra WHERE rowid > ?1 ORDER BY rowid LIMIT 1",
+    columns: "peptideSeq, peptideModSeq, precursorMZ, precursorCharge, id, numPeaks",
+    optional_columns: &["score", "scoreType"],
+    is_foreign,
     read,
 };
 
@@ -36,11 +38,7 @@ fn read(
     readers: Readers,
 ) -> rusqlite::Result<Record> {
     let ((mut record, notation), id) = (begin_record(row)?, row.get(5)?);
-    let plain = match readers {
-        Readers::Current => Plain::IfNotExpandedToSize,
-        Readers::Of030 => Plain::IfNotZlib,
-    };
-    let peaks = peaks(database, id, text(row, 6)?.parse().ok(), plain)?;
+    let peaks = peaks(database, id, text(row, 6)?.parse().ok(), readers)?;
     let outcome = peaks.map(|peaks| (record.peaks.mz, record.peaks.intensity) = peaks);
     record.note(outcome, None);
     if !notation.is_empty() {
@@ -51,30 +49,43 @@ fn read(
             Peptide::read_as(readers, &notation, SiteList::Placed(&listed)),
         );
     }
+    // A score of 0 passes any cut, and is spared the query.
+    if let Some(score) = fields::q_value(text(row, 7)?.as_bytes()).filter(|&it| it > 0.0)
+        && tables.contains(&"ScoreTypes")
+        && is_q_value(database, &text(row, 8)?)?
+    {
+        record.q_value = Some(score);
+    }
     let lists_proteins = ["RefSpectraProteins", "Proteins"].iter().all(|it| tables.contains(it));
-    if lists_proteins && readers == Readers::Current {
-        record.add_proteins(proteins(database, id)?);
+    if lists_proteins && readers > Readers::Of030 {
+        record.add_proteins(proteins(database, id, readers)?);
     }
     Ok(record)
 }
 
-/// Whether this is a table of proteins that its writer laid out otherwise than BiblioSpec does.
-pub(super) fn has_other_proteins(database: &Connection, table: &str) -> bool {
-    let columns = match table {
-        "Proteins" => "id, accession",
-        "RefSpectraProteins" => "RefSpectraId, ProteinId",
-        _ => return false,
-    };
-    database.prepare(&format!("SELECT {columns} FROM {table}")).is_err()
+fn is_foreign(database: &Connection, table: &str) -> bool {
+    match table {
+        "Proteins" => lacks_any(database, table, &["id", "accession"]),
+        "RefSpectraProteins" => lacks_any(database, table, &["RefSpectraId", "ProteinId"]),
+        "ScoreTypes" => lacks_any(database, table, &["id", "scoreType"]),
+        _ => false,
+    }
 }
 
-fn proteins(database: &Database, id: i64) -> rusqlite::Result<Proteins> {
+fn is_q_value(database: &Database, score_type: &str) -> rusqlite::Result<bool> {
+    let named = "SELECT scoreType, * FROM ScoreTypes INDEXED BY by_spectrum_ScoreTypes
+         WHERE id = ?1 LIMIT 1";
+    let Ok(id) = score_type.parse::<i64>() else { return Ok(false) };
+    let name = database.rows(named, [id], |row| text(row, 0))?.pop().unwrap_or_default();
+    Ok(["PERCOLATOR QVALUE", "GENERIC Q-VALUE", "IDPICKER FDR"].contains(&&*name))
+}
+
+fn proteins(database: &Database, id: i64, readers: Readers) -> rusqlite::Result<Proteins> {
     let listed =
         "SELECT accession, * FROM RefSpectraProteins INDEXED BY by_spectrum_RefSpectraProteins
          LEFT JOIN Proteins INDEXED BY by_spectrum_Proteins ON Proteins.id = +ProteinId
          WHERE RefSpectraId = ?1 LIMIT 1024";
-    let verdict =
-        |row: &Row<'_>| Ok(Proteins::in_library(text(row, 0)?.as_bytes(), Readers::Current));
+    let verdict = |row: &Row<'_>| Ok(Proteins::in_library(text(row, 0)?.as_bytes(), readers));
     database.rows(listed, [id], verdict).map(least)
 }
 
@@ -83,11 +94,13 @@ fn peaks(
     database: &Database,
     id: i64,
     count: Option<usize>,
-    plain: Plain,
+    readers: Readers,
 ) -> rusqlite::Result<Result<Peaks, Fault>> {
+    let plain =
+        if readers > Readers::Of030 { Plain::IfNotExpandedToSize } else { Plain::IfNotZlib };
     let arrays =
         "SELECT peakMZ, peakIntensity, * FROM RefSpectraPeaks INDEXED BY by_spectrum_RefSpectraPeaks
-         WHERE RefSpectraID = ?1 LIMIT 1";
+         WHERE RefSpectraID = ?1 LIMIT 2";
     let decode = |row: &Row<'_>| {
         let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
         if has_zeroed_page(mz) || has_zeroed_page(intensity) {
@@ -102,7 +115,12 @@ fn peaks(
                 .map(Ok)
         }))
     };
-    let peaks = database.rows(arrays, [id], decode)?.pop().flatten();
+    let found = database.rows(arrays, [id], decode)?;
+    if readers > Readers::Of040 && matches!(&found[..], [one, other] if one != other) {
+        let reason = "several spectra have this entry's id; give joined libraries one by one";
+        return Ok(Err(Fault::Array(reason.into())));
+    }
+    let peaks = found.into_iter().next().flatten();
     Ok(peaks.unwrap_or_else(|| Err(Fault::Array("it is missing, or does not fit numPeaks".into()))))
 }
 

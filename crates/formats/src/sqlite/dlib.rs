@@ -2,7 +2,7 @@
 
 use rusqlite::Row;
 
-use super::{Database, Peaks, Plain, Schema, begin_record, least, numbers, text};
+use super::{Database, Peaks, Plain, Schema, begin_record, lacks_any, least, numbers, text};
 use crate::expansion::Expansion;
 use crate::peptide::{Peptide, PeptideError, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
@@ -14,10 +14,15 @@ use crate::{Format, fields};
 pub(super) const SCHEMA: Schema = Schema {
     format: Format::Dlib,
     required: &["entries"],
-    looked_up: &[("peptidetoprotein", "PeptideSeq")],
-    next_row: "SELECT rowid, PeptideSeq, PeptideModSeq, PrecursorMz, PrecursorCharge,
-               MassEncodedLength, MassArray, IntensityArray
-               FROM entries WHERE rowid > ?1 ORDER BY rowid LIMIT 1",
+    looked_up: &[("peptidetoprotein", "PeptideSeq"), ("peptidescores", "PeptideModSeq")],
+    columns:
+        "PeptideSeq, PeptideModSeq, PrecursorMz, PrecursorCharge, MassEncodedLength, MassArray,
+              IntensityArray",
+    optional_columns: &[],
+    is_foreign: |database, table| {
+        table == "peptidescores"
+            && lacks_any(database, table, &["PeptideModSeq", "PrecursorCharge", "QValue"])
+    },
     read,
 };
 
@@ -35,11 +40,25 @@ fn read(
     if !notation.is_empty() {
         record.add_peptide(&notation, peptide(&notation, readers));
     }
-    if !tables.is_empty() {
+    if tables.contains(&"peptidescores") {
+        record.q_value = q_value(database, &notation, &text(row, 4)?)?;
+    }
+    if tables.contains(&"peptidetoprotein") {
         let verdict = proteins(database, &text(row, 1)?, readers, &mut record.unclear_mark)?;
         record.add_proteins(verdict);
     }
     Ok(record)
+}
+
+/// An elib has one for each run in which the precursor was found.
+fn q_value(database: &Database, notation: &str, charge: &str) -> rusqlite::Result<Option<f64>> {
+    let query = "SELECT PrecursorCharge, QValue, * FROM peptidescores
+         INDEXED BY by_spectrum_peptidescores WHERE PeptideModSeq = ?1 LIMIT 1024";
+    let q_values = database.rows(query, [notation], |row| {
+        let is_of_entry = text(row, 0)? == charge;
+        Ok(fields::q_value(text(row, 1)?.as_bytes()).filter(|_| is_of_entry))
+    })?;
+    Ok(q_values.into_iter().flatten().min_by(f64::total_cmp))
 }
 
 /// As in a blib, the first residue's mass includes the N-terminus's.
@@ -85,7 +104,7 @@ fn proteins(
     let listed = database.connection.prepare_cached(query)?;
     let mark = listed.column_index("isDecoy")?;
     let accession =
-        listed.column_index("ProteinAccession").ok().filter(|_| readers == Readers::Current);
+        listed.column_index("ProteinAccession").ok().filter(|_| readers > Readers::Of030);
     drop(listed);
     let verdicts = database.rows(query, [sequence], |row| {
         let is_marked = fields::marks_a_decoy(text(row, mark)?.as_bytes(), readers);

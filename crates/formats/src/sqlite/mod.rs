@@ -4,6 +4,7 @@
 //! The file may be hostile: only plain columns of plain tables are read, so none of its SQL runs.
 
 mod blib;
+mod distrust;
 mod dlib;
 mod metered;
 
@@ -11,12 +12,13 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use rusqlite::config::DbConfig;
-use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, Row};
 use tempfile::{TempDir, TempPath};
 
+use self::distrust::{
+    MAX_KEY_BYTES, distrust, first_damage, forget_statistics, has_long_key, is_plain_table,
+};
 use self::metered::Database;
 use crate::Format;
 use crate::advice::SQLITE_MAGIC;
@@ -24,24 +26,12 @@ use crate::expansion::Expansion;
 use crate::fields::{self, Charge};
 use crate::input::Input;
 use crate::lines::Lines;
-use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
+use crate::problem::{Fault, FileError, Finding};
 use crate::proteins::Proteins;
 use crate::readers::Readers;
 use crate::record::{Parser, Record};
-use crate::text::excerpt;
 
 const MAX_FILE_BYTES: u64 = 64 << 30;
-/// Room for a row with both of its arrays.
-const MAX_ROW_BYTES: i32 = 16 * MAX_PEAKS as i32;
-/// Enough to load a schema of thousands of tables. One whose pages run in a circle has no end.
-const MAX_SCHEMA_STEPS: i32 = 50_000;
-const MAX_STATEMENT_BYTES: i32 = 64 << 10;
-/// A library's has a few kilobytes. Parsed, it may take 34 times as much.
-const MAX_SCHEMA_BYTES: i32 = 1 << 20;
-/// Longer than any peptide. Every search of an index reads the keys on its way in full.
-const MAX_KEY_BYTES: i32 = 8 << 10;
-/// Enough for the statements that read the schema as text.
-const SHORT_STATEMENT_BYTES: i32 = 200;
 
 /// How one kind of library lays out its entries.
 struct Schema {
@@ -50,16 +40,51 @@ struct Schema {
     required: &'static [&'static str],
     /// The tables in which an entry looks something up, if they exist, each with its column.
     looked_up: &'static [(&'static str, &'static str)],
-    /// The row after a given one. It begins with the columns that [`begin_record`] reads.
-    next_row: &'static str,
+    /// Of the first table that is required. They begin with those that [`begin_record`] reads.
+    columns: &'static str,
+    /// These follow them, and are null where the table lacks them.
+    optional_columns: &'static [&'static str],
+    /// Whether one of `looked_up` was laid out otherwise by its writer, and so is not read.
+    is_foreign: fn(&Connection, &str) -> bool,
     /// It is told which of `looked_up` exist.
     read: fn(&Database, &[&str], &Row<'_>, Readers) -> rusqlite::Result<Record>,
+}
+
+impl Schema {
+    /// The query for the entry after a given row.
+    fn next_row(&self, database: &Connection, readers: Readers) -> rusqlite::Result<String> {
+        let Self { required: [table, ..], columns, .. } = self else { unreachable!() };
+        // A column that is declared with one of these names hides SQLite's own number of the row.
+        let is_hidden =
+            |name: &&str| readers > Readers::Of040 && is_declared(database, table, name);
+        let number = ["rowid", "_rowid_", "oid"].into_iter().find(|name| !is_hidden(name));
+        let number = number.ok_or(rusqlite::Error::InvalidColumnName("rowid".into()))?;
+        let optional =
+            self.optional_columns.iter().map(|name| match is_declared(database, table, name) {
+                true => format!(", {name}"),
+                false => ", NULL".to_owned(),
+            });
+        Ok(format!(
+            "SELECT {number}, {columns}{} FROM {table} WHERE {number} > ?1 ORDER BY {number} LIMIT 1",
+            String::from_iter(optional)
+        ))
+    }
+}
+
+fn is_declared(database: &Connection, table: &str, column: &str) -> bool {
+    let query = "SELECT 1 FROM pragma_table_xinfo(?1) WHERE name = ?2 COLLATE NOCASE";
+    database.query_row(query, [table, column], |_| Ok(())).is_ok()
+}
+
+fn lacks_any(database: &Connection, table: &str, columns: &[&str]) -> bool {
+    !columns.iter().all(|column| is_declared(database, table, column))
 }
 
 pub(crate) struct Library {
     database: Database,
     schema: &'static Schema,
     tables: Vec<&'static str>,
+    next_row: String,
     last_row: i64,
     readers: Readers,
     /// Declared after the database, so that it is deleted after that is closed.
@@ -120,17 +145,22 @@ impl Library {
             {
                 continue;
             }
-            if readers == Readers::Current
+            if readers > Readers::Of030
                 && let Some(damage) = first_damage(&database, schema).map_err(unreadable)?
             {
                 let reason = format!("the SQLite database is damaged ({damage}); copy it again");
                 return Err(FileError::Unreadable { file: file.to_owned(), reason });
             }
+            // 0.3.0 took what it could get from a damaged file.
+            let forgotten = forget_statistics(&database);
+            forgotten.or_else(|it| {
+                if readers == Readers::Of030 { Ok(()) } else { Err(unreadable(it)) }
+            })?;
             let mut tables = Vec::new();
             // Not every writer makes the indexes without which each entry would scan a whole table.
             // The file's own are never used, since the check does not compare them with their tables.
             for (table, column) in schema.looked_up {
-                if has(table)? && !blib::has_other_proteins(&database, table) {
+                if has(table)? && !(schema.is_foreign)(&database, table) {
                     if has_long_key(&database, table, column).map_err(unreadable)? {
                         let excess =
                             format!("{table} has a key of over {} KiB", MAX_KEY_BYTES >> 10);
@@ -142,6 +172,7 @@ impl Library {
                 }
             }
             return Ok(Self {
+                next_row: schema.next_row(&database, readers).map_err(unreadable)?,
                 database: Database { connection: database, expansion },
                 schema,
                 tables,
@@ -158,8 +189,8 @@ impl Library {
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
-        let Self { database, schema, tables, last_row, readers, .. } = self;
-        let mut records = database.rows(schema.next_row, [*last_row], |row| {
+        let Self { database, schema, tables, next_row, last_row, readers, .. } = self;
+        let mut records = database.rows(next_row, [*last_row], |row| {
             let row_number = row.get(0)?;
             // In a damaged tree the rows may run in a circle.
             if row_number <= std::mem::replace(last_row, row_number) {
@@ -232,7 +263,7 @@ fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result
         Err(Fault::Excess(format!("the library has over {} GiB", MAX_FILE_BYTES >> 30)))
     } else if length % page != 0 || (count_is_current && length < page * field(&header[28..32])) {
         Err(Fault::CutOff)
-    } else if count_is_current && field(&header[28..32]) > 0 && readers == Readers::Current {
+    } else if count_is_current && field(&header[28..32]) > 0 && readers > Readers::Of030 {
         let of_copy = |error| Fault::Disk(format!("its temporary copy cannot be used: {error}"));
         copy.seek(SeekFrom::Start(page * field(&header[28..32]))).map_err(of_copy)?;
         // SQLite may reserve room, which is blank.
@@ -242,88 +273,6 @@ fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result
     } else {
         Ok(())
     }
-}
-
-/// Loads the schema within bounds of time and memory.
-fn distrust(database: &mut Connection) -> Result<(), Fault> {
-    database.progress_handler(MAX_SCHEMA_STEPS, Some(|| true)).map_err(damaged)?;
-    if schema_bytes(database).map_err(damaged)? > MAX_SCHEMA_BYTES.into() {
-        let most = MAX_SCHEMA_BYTES >> 20;
-        return Err(Fault::Excess(format!("the database's schema has over {most} MiB")));
-    }
-    load_schema(database).map_err(damaged)?;
-    database.progress_handler(0, None::<fn() -> bool>).map_err(damaged)
-}
-
-/// SQLite parses the whole schema before any query. Here it passes over all but the shortest
-/// statements, and then forgets those.
-fn schema_bytes(database: &Connection) -> rusqlite::Result<f64> {
-    database.set_limit(Limit::SQLITE_LIMIT_LENGTH, 2 * MAX_STATEMENT_BYTES)?;
-    database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, SHORT_STATEMENT_BYTES)?;
-    database.execute_batch("PRAGMA cell_size_check = ON; PRAGMA writable_schema = ON")?;
-    let query = "SELECT total(octet_length(sql)) FROM sqlite_schema";
-    let bytes = database.query_row(query, [], |row| row.get(0))?;
-    database.execute_batch("PRAGMA writable_schema = RESET").map(|()| bytes)
-}
-
-/// With what SQLite advises for a database from an unknown source.
-fn load_schema(database: &Connection) -> rusqlite::Result<()> {
-    database.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
-    database.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false)?;
-    database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
-    database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-    database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES)?;
-    database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_STATEMENT_BYTES)?;
-    // The check opens every index, also one that its writer sorted in a way of its own.
-    database.collation_needed(|database, name| database.create_collation(name, str::cmp))?;
-    database.execute_batch(
-        "PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;
-         PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY;
-         PRAGMA ignore_check_constraints = ON; SELECT 1 FROM sqlite_schema WHERE 0",
-    )
-}
-
-/// Asks SQLite's own check. A query passes over the rows that a damaged page has lost.
-fn first_damage(database: &Connection, schema: &Schema) -> rusqlite::Result<Option<String>> {
-    let runs_own_sql = database.query_row(
-        "SELECT EXISTS (SELECT 1 FROM sqlite_schema AS it WHERE type = 'table' AND CASE
-            WHEN rootpage > 0 THEN EXISTS (SELECT 1 FROM pragma_table_xinfo(it.name) WHERE hidden)
-            ELSE 1 END)",
-        [],
-        |row| row.get(0),
-    )?;
-    // The whole file up to its first fault, unless that would compute another table's columns.
-    let mut scopes = vec!["1"];
-    if runs_own_sql {
-        scopes.clear();
-        for table in schema.required.iter().chain(schema.looked_up.iter().map(|it| &it.0)) {
-            scopes.extend(is_plain_table(database, table)?.then_some(table));
-        }
-    }
-    for scope in scopes {
-        let verdict =
-            database.query_row(&format!("PRAGMA quick_check({scope})"), [], |row| text(row, 0))?;
-        if verdict != "ok" {
-            return Ok(Some(excerpt(verdict.lines().last().unwrap_or_default())));
-        }
-    }
-    Ok(None)
-}
-
-fn has_long_key(database: &Connection, table: &str, column: &str) -> rusqlite::Result<bool> {
-    let query = format!("SELECT EXISTS (SELECT 1 FROM {table} WHERE octet_length({column}) > ?1)");
-    database.query_row(&query, [MAX_KEY_BYTES], |row| row.get(0))
-}
-
-/// Neither a view nor a virtual table, and without computed columns.
-fn is_plain_table(database: &Connection, name: &str) -> rusqlite::Result<bool> {
-    database.query_row(
-        "SELECT EXISTS (SELECT 1 FROM sqlite_schema
-                        WHERE name = ?1 COLLATE NOCASE AND type = 'table' AND rootpage > 0)
-            AND NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(?1) WHERE hidden)",
-        [name],
-        |row| row.get(0),
-    )
 }
 
 /// A column may hold a value of any type.
@@ -364,4 +313,27 @@ fn numbers<const WIDTH: usize>(
         (plain != Plain::Never).then_some(stored)?
     };
     (bytes.len() == count * WIDTH).then(|| bytes.as_chunks().0.iter().copied().map(read).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stale_statistics_do_not_make_each_entry_scan_its_table() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let made = Connection::open(&file).unwrap().execute_batch(
+            "CREATE TABLE RefSpectra (id INTEGER PRIMARY KEY, peptideSeq, peptideModSeq, precursorMZ,
+                 precursorCharge, numPeaks);
+             CREATE TABLE RefSpectraPeaks (RefSpectraID, peakMZ, peakIntensity);
+             CREATE INDEX own ON RefSpectra (peptideSeq);
+             INSERT INTO RefSpectra (id) VALUES (1); ANALYZE",
+        );
+        made.unwrap();
+        let lines = Lines::open(file.reopen().unwrap(), "file").unwrap();
+        let library = Library::open(lines, "file", None, Readers::Current).unwrap();
+        let query = format!("EXPLAIN QUERY PLAN {}", library.next_row);
+        let plan = library.database.rows(&query, [0], |row| text(row, 3)).unwrap();
+        assert_eq!(plan, ["SEARCH RefSpectra USING INTEGER PRIMARY KEY (rowid>?)"]);
+    }
 }

@@ -252,3 +252,15 @@ fn a_byte_order_mark_does_not_make_a_cut_malformed() {
         assert!(found.problems.last().unwrap().cut_off, "{length}: {:?}", found.problems);
     }
 }
+
+#[test]
+fn a_gzip_file_may_end_in_zeros_but_has_nothing_after_them() {
+    let packed = crate::samples::gzip(crate::samples::MGF.as_bytes());
+    let twice = packed.repeat(2);
+    for zeros in [1, 9, 100_000] {
+        let padded = [twice.clone(), vec![0; zeros]].concat();
+        assert_eq!(crate::queries(&padded), crate::queries(&twice));
+        let last = crate::queries([padded, packed.clone()].concat()).pop().unwrap();
+        crate::assert_problem(&last, "damaged");
+    }
+}

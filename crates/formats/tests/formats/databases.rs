@@ -113,3 +113,55 @@ fn a_writers_own_collation_or_table_of_proteins_is_no_damage() {
         assert_eq!(entries(blib(own)).len(), 2, "{own}");
     }
 }
+
+#[test]
+fn a_column_that_is_called_rowid_hides_no_entry() {
+    let join = |table: &str, names: &str| {
+        format!(
+            "CREATE TABLE joined AS SELECT {names}, * FROM {table} UNION ALL SELECT {names}, * FROM {table};
+             DROP TABLE {table}; ALTER TABLE joined RENAME TO {table}"
+        )
+    };
+    for names in ["rowid AS rowid", "rowid AS ROWID, 1 AS _rowid_"] {
+        assert_eq!(library(dlib(&join("entries", names))).len(), 2 * library(dlib("")).len());
+        assert_eq!(entries(blib(&join("RefSpectra", names))).len(), 4);
+    }
+    let file = blib(&join("RefSpectra", "1 AS rowid, 1 AS _rowid_, 1 AS oid"));
+    assert!(read_library(&file[..], "file").is_err());
+}
+
+#[test]
+fn an_entry_whose_id_has_two_spectra_is_faulty() {
+    let items = library(blib(
+        "INSERT INTO RefSpectraPeaks VALUES (9, x'ec51b81e85636241', x'0000a441');
+         INSERT INTO RefSpectraPeaks SELECT * FROM RefSpectraPeaks WHERE RefSpectraID = 3",
+    ));
+    assert!(items[0].is_ok());
+    crate::assert_problem(&items[1], "several spectra have this entry's id");
+}
+
+#[test]
+fn a_table_in_its_writers_own_order_is_no_damage() {
+    let file = blib(
+        "CREATE TABLE notes (a TEXT COLLATE NOCASE PRIMARY KEY) WITHOUT ROWID;
+         INSERT INTO notes VALUES ('a'), ('B'), ('c'); PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = replace(sql, 'NOCASE', 'OWN') WHERE name = 'notes'",
+    );
+    assert_eq!(entries(file).len(), 2);
+}
+
+#[test]
+fn an_elibs_entry_goes_by_its_best_q_value() {
+    let count = |q_values: [f64; 2]| {
+        let file = dlib(&format!(
+            "CREATE TABLE peptidescores AS SELECT PeptideModSeq, PrecursorCharge, {} AS QValue FROM entries
+             UNION ALL SELECT PeptideModSeq, PrecursorCharge, {} FROM entries
+             UNION ALL SELECT PeptideModSeq, 9, 0 FROM entries",
+            q_values[0], q_values[1]
+        ));
+        let is_entry = |it: &_| matches!(it, spectramesh_formats::LibraryItem::Entry(_));
+        library(file).into_iter().flatten().filter(is_entry).count()
+    };
+    assert!(count([0.2, 0.001]) > 0 && count([0.2, 0.001]) == count([0.0, 0.0]));
+    assert_eq!(count([0.2, 0.04]), 0);
+}

@@ -76,7 +76,7 @@ fn a_wrong_peak_count_is_a_warning() {
     let file = MSP.replace("NumPeaks: 2", "NumPeaks: 9") + "\n";
     let mut reader = read_library(file.as_bytes(), "file").unwrap();
     assert_eq!(reader.by_ref().flatten().count(), 2);
-    let [warning] = reader.warnings() else { panic!() };
+    let [warning] = &reader.warnings()[..] else { panic!() };
     assert!(warning.entry == Some(1) && warning.message.contains("announces 9 peaks but has 2"));
 }
 

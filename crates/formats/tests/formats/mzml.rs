@@ -106,3 +106,18 @@ fn malformed_xml_is_fatal() {
         assert!(items.last().unwrap().as_ref().unwrap_err().fatal);
     }
 }
+
+#[test]
+fn a_compression_that_is_newer_than_the_reader_is_not_taken_for_none() {
+    let bytes = doubles(&[5.0, 16.0, 0.0]);
+    for (terms, bytes) in [
+        (&["1000523", "1003826"][..], bytes.clone()),
+        (&["1003826", "1000523", "1000574"], zlib(&bytes)),
+        (&["1000523", "1000574", "1009999"], zlib(&bytes)),
+    ] {
+        assert_problem(
+            &queries(with_intensities(terms, &bytes))[0],
+            "compression is not supported",
+        );
+    }
+}

@@ -7,7 +7,10 @@ use std::io::Cursor;
 use std::path::{Path, PathBuf};
 
 use spectra::Revision;
-use spectramesh_formats::{Identifications, LibraryItem, Problem, read_library, read_queries};
+use spectramesh_formats::{
+    Identifications, LibraryItem, PeptideRules, Problem, Readers, TableRules, read_library_as,
+    read_queries,
+};
 
 use crate::{any_mass, more_samples, samples};
 
@@ -47,9 +50,10 @@ fn entries_of(items: impl Iterator<Item = Result<LibraryItem, Problem>>) -> Vec<
     items.flatten().filter_map(describe).collect()
 }
 
-fn library(name: &str, file: &[u8], checks_masses: bool) -> Reading {
+fn library(readers: Readers, name: &str, file: &[u8], checks_masses: bool) -> Reading {
     let rules = if checks_masses { Default::default() } else { any_mass() };
-    let mut reader = read_library(file, name).ok().map(|reader| reader.with_rules(rules));
+    let mut reader =
+        read_library_as(readers, None, file, name).ok().map(|reader| reader.with_rules(rules));
     let entries = entries_of(reader.iter_mut().flatten());
     let since = reader.map_or(Revision::CURRENT, |reader| reader.read_alike_since());
     Reading::of(name, file, entries, since)
@@ -61,8 +65,10 @@ fn run(name: &str, file: &[u8]) -> Reading {
     Reading::of(name, file, spectra.collect(), Revision::CURRENT)
 }
 
-fn identified(name: &str, table: &[u8], run: &[u8], run_name: &str) -> Reading {
-    let read = Identifications::read(table, name, None);
+fn identified(readers: Readers, name: &str, table: &[u8], run: &[u8], run_name: &str) -> Reading {
+    let peptides = PeptideRules { readers, ..PeptideRules::default() };
+    let read =
+        Identifications::read_with(table, name, TableRules { peptides, ..TableRules::default() });
     let items = read.and_then(|table| table.annotate(Cursor::new(run), run_name));
     let entries = entries_of(items.into_iter().flatten());
     Reading::of(name, &[table, run].concat(), entries, Revision::CURRENT)
@@ -81,11 +87,17 @@ fn files_in(folder: &Path) -> Vec<(String, Vec<u8>)> {
     paths.iter().filter(is_data).map(read).collect()
 }
 
-fn check(set: &str, readings: &[Reading]) {
+/// The current readers must give their own list, and those that restore a deposit of 0.4.0 its list.
+fn check(set: &str, read_all: impl Fn(Readers) -> Vec<Reading>) {
     let list = |Revision(number)| format!("{ROOT}/testdata/readings/{set}-{number}.txt");
+    let (readings, earlier) = (read_all(Readers::Current), read_all(Readers::Of040));
+    let released = fs::read_to_string(list(Readers::Of040.revision())).unwrap();
+    let is_changed = |it: &&Reading| released.contains(&it.file) && !released.contains(&it.line());
+    let changed = Vec::from_iter(earlier.iter().filter(is_changed).map(|it| &it.name));
+    assert!(changed.is_empty(), "a lost deposit of 0.4.0 could not be restored from {changed:?}");
+
     let second = fs::read_to_string(list(Revision::SECOND)).unwrap_or_default();
-    let alike =
-        Vec::from_iter(readings.iter().filter(|it| it.read_alike_since <= Revision::SECOND));
+    let alike = Vec::from_iter(earlier.iter().filter(|it| it.read_alike_since <= Revision::SECOND));
     let (mut compared, mut unmarked) = (0, Vec::new());
     for Reading { name, file, count, entries, .. } in alike {
         if let Some((_, rest)) = second.split_once(&format!("{file} {count} ")) {
@@ -108,8 +120,7 @@ fn check(set: &str, readings: &[Reading]) {
     }
     assert!(
         unmarked.is_empty(),
-        "these would restore a deposit of 0.2.0 with other entries. Set `is_read_anew` in the \
-         record where the reader now differs: {unmarked:?}"
+        "these would restore a deposit of 0.2.0 with other entries: {unmarked:?}"
     );
     assert!(compared >= 10, "only {compared} files were compared with the second revision");
     let pinned = fs::read_to_string(list(current)).unwrap();
@@ -123,11 +134,15 @@ fn check(set: &str, readings: &[Reading]) {
 
 #[test]
 fn the_test_files_are_read_as_their_revision_reads_them() {
+    check("made-up", read_test_files);
+}
+
+fn read_test_files(readers: Readers) -> Vec<Reading> {
     let mut readings = vec![
-        library("MGF", samples::MGF.as_bytes(), false),
-        library("MSP", samples::MSP.as_bytes(), false),
-        library("mzSpecLib", samples::MZSPECLIB.as_bytes(), false),
-        library("blib", &more_samples::blib(""), false),
+        library(readers, "MGF", samples::MGF.as_bytes(), false),
+        library(readers, "MSP", samples::MSP.as_bytes(), false),
+        library(readers, "mzSpecLib", samples::MZSPECLIB.as_bytes(), false),
+        library(readers, "blib", &more_samples::blib(""), false),
         run("mzML", samples::mzml().as_bytes()),
         run("mzXML", more_samples::MZXML.as_bytes()),
     ];
@@ -135,7 +150,7 @@ fn the_test_files_are_read_as_their_revision_reads_them() {
     readings.extend(odd_files.iter().map(|(name, file)| run(name, file)));
     for text in include_str!("../../testdata/readings/notations.txt").lines() {
         let mgf = format!("BEGIN IONS\nPEPMASS=500\nCHARGE=2+\nSEQ={text}\n200.1 5\nEND IONS\n");
-        readings.push(library(text, mgf.as_bytes(), false));
+        readings.push(library(readers, text, mgf.as_bytes(), false));
     }
     // The b and y ions of PEMTIDEK with an oxidation.
     let ions =
@@ -152,23 +167,27 @@ fn the_test_files_are_read_as_their_revision_reads_them() {
             "Raw file\tScan number\tSequence\tModified sequence\tCharge\tReverse\na\t7\tPEMTIDEK\t_PEM(ox)TIDEK_\t2\t\n",
         ),
     ] {
-        readings.push(identified(name, table.as_bytes(), mgf.as_bytes(), "a.mgf"));
+        readings.push(identified(readers, name, table.as_bytes(), mgf.as_bytes(), "a.mgf"));
     }
-    check("made-up", &readings);
+    readings
 }
 
 #[test]
 #[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn the_real_files_are_read_as_their_revision_reads_them() {
+    check("real", read_real_files);
+}
+
+fn read_real_files(readers: Readers) -> Vec<Reading> {
     let data =
         PathBuf::from(std::env::var_os("SPECTRAMESH_DATA").expect("SPECTRAMESH_DATA is set"));
     let libraries = files_in(&data.join("libraries"));
     let mut readings =
-        Vec::from_iter(libraries.iter().map(|(name, file)| library(name, file, true)));
+        Vec::from_iter(libraries.iter().map(|(name, file)| library(readers, name, file, true)));
     readings.extend(files_in(&data.join("queries")).iter().map(|(name, file)| run(name, file)));
     let yeast = fs::read(data.join("queries/yeast_hcd.mzML")).unwrap();
     for (name, table) in files_in(&data.join("identifications")) {
-        readings.push(identified(&name, &table, &yeast, "yeast_hcd.mzML"));
+        readings.push(identified(readers, &name, &table, &yeast, "yeast_hcd.mzML"));
     }
-    check("real", &readings);
+    readings
 }

@@ -5,7 +5,7 @@ use api::{DepositName, Question};
 use directory::RecordedDeposit;
 use formats::Readers;
 use library::{Digest, Manifest};
-use spectra::{Provenance, Revision};
+use spectra::{Provenance, Revision, ShortDigest};
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport, Survey};
@@ -71,8 +71,8 @@ pub struct KnownFiles {
     /// Or why this release cannot read them.
     survey: Result<Survey, String>,
     is_same: bool,
-    /// The deposit's file is missing, and the readers of 0.3.0 give its entries.
-    was_read_by_030: bool,
+    /// The deposit's file is missing, and these readers give its entries.
+    restored_by: Option<Readers>,
 }
 
 impl KnownFiles {
@@ -89,23 +89,22 @@ impl KnownFiles {
             Err(DepositError::Unreadable(reason)) => Err(reason),
             survey => Ok(survey?),
         };
-        let is_same = survey.as_ref().is_ok_and(|survey| match &held {
-            Some(manifest) => manifest.provenance.entries == Some(survey.entries),
-            None => record.is_some_and(|record| is_proved_same(disk, record, survey)),
-        });
-        // An earlier command converts a run with its own readers, and so repeats their mistakes.
+        let missing = record.filter(|_| held.is_none());
+        let proof =
+            missing.map_or(Ok(None), |it| readers_of(disk, it, request, survey.as_ref().ok()))?;
+        let entries = held.as_ref().map_or(proof.map(|it| it.1), |it| it.provenance.entries);
+        let is_same = survey.as_ref().is_ok_and(|survey| entries == Some(survey.entries));
+        // A run that was converted with earlier readers repeats their mistakes.
         let is_read_anew = request.provenance(None).revision == Revision::CURRENT;
         record.filter(|_| is_same && is_read_anew).inspect(|it| disk.read_alike.note(it));
-        let missing = record.filter(|_| held.is_none() && !is_same);
-        let was_read_by_030 = missing.map_or(Ok(false), |it| was_read_by_030(disk, it, request))?;
-        Ok(KnownFiles { held, survey, is_same, was_read_by_030 })
+        Ok(KnownFiles { held, survey, is_same, restored_by: proof.map(|it| it.0) })
     }
 
     pub fn evidence(&self) -> Evidence<'_> {
         Evidence::Known {
             is_held: self.held.is_some(),
             has_same_entries: self.is_same,
-            had_same_entries: self.was_read_by_030,
+            had_same_entries: self.restored_by.is_some(),
         }
     }
 
@@ -123,7 +122,8 @@ impl KnownFiles {
         if self.is_same {
             return Staged::again(disk, request, record, Readers::Current);
         }
-        let manifest = Staged::again(disk, request, record, Readers::Of030)?.manifest;
+        let readers = self.restored_by.expect("only entries that are proved are restored");
+        let manifest = Staged::again(disk, request, record, readers)?.manifest;
         Ok(confirmed(record.digest, manifest, self.survey, false))
     }
 
@@ -182,9 +182,7 @@ fn confirmed(
     manifest.provenance.entries.take_if(|_| !manifest.provenance.revision.has_digests());
     let warning = match survey {
         Ok(survey) if is_same => return Staged { digest, manifest, report: survey.report },
-        Ok(_) => "this deposit keeps the entries that an earlier release read in these files. To \
-                  withdraw it and deposit them as they are read now, add --replace (replace=known)"
-            .to_owned(),
+        Ok(_) => api::DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned(),
         Err(reason) => {
             format!(
                 "an earlier release made this deposit, and a new one would be refused: {reason}"
@@ -210,15 +208,27 @@ fn is_proved_same(disk: &Storage, record: &RecordedDeposit, survey: &Survey) -> 
     }
 }
 
-fn was_read_by_030(
+/// The latest readers that are proved to give a lost deposit's entries, and the digest of those.
+/// `today` is what the current ones make of the upload.
+fn readers_of(
     disk: &Storage,
     record: &RecordedDeposit,
     request: &DepositRequest,
-) -> Result<bool, DepositError> {
-    match parse::survey_as(Readers::Of030, request, |_| ()) {
-        Err(DepositError::Unreadable(_)) => Ok(false),
-        survey => Ok(is_proved_same(disk, record, &survey?)),
+    today: Option<&Survey>,
+) -> Result<Option<(Readers, ShortDigest)>, DepositError> {
+    if let Some(survey) = today.filter(|it| is_proved_same(disk, record, it)) {
+        return Ok(Some((Readers::Current, survey.entries)));
     }
+    for readers in Readers::EARLIER {
+        match parse::survey_as(readers, request, |_| ()) {
+            Ok(survey) if is_proved_same(disk, record, &survey) => {
+                return Ok(Some((readers, survey.entries)));
+            }
+            Ok(_) | Err(DepositError::Unreadable(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
 }
 
 pub fn name_of(record: &RecordedDeposit) -> DepositName {

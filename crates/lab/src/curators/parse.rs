@@ -84,6 +84,8 @@ impl DepositRequest {
 pub struct ParseReport {
     pub decoys: u64,
     pub skipped: u64,
+    pub left_out: u64,
+    pub corrected_precursors: u64,
     pub problems: Vec<String>,
     pub warnings: Vec<String>,
 }
@@ -152,8 +154,9 @@ pub fn stage(
     };
     let report = entries.report();
     if let Err(library::Error::Empty) = staged {
-        let ParseReport { decoys, skipped, problems, .. } = report;
-        let first = problems.first().map(|first| format!(": {first}")).unwrap_or_default();
+        let ParseReport { decoys, skipped, left_out, problems, warnings, .. } = report;
+        let first = problems.first().or(warnings.last().filter(|_| left_out > 0));
+        let first = first.map(|first| format!(": {first}")).unwrap_or_default();
         return Err(DepositError::Empty { name: request.name.clone(), decoys, skipped, first });
     }
     if let Err(library::Error::Index(index::Error::NoRoom(reason))) = staged {
@@ -186,7 +189,9 @@ impl Entries {
 
     fn report(self) -> ParseReport {
         let warnings = self.reader.warnings().iter().map(ToString::to_string).collect();
-        ParseReport { warnings, ..self.report }
+        let remarks = self.reader.remarks();
+        let (left_out, corrected_precursors) = (remarks.left_out(), remarks.corrected_precursors);
+        ParseReport { warnings, left_out, corrected_precursors, ..self.report }
     }
 }
 

@@ -98,7 +98,8 @@ pub async fn save(
         driver.query(|machine| machine.refuse_passed_over(digest))?;
     }
     tracing::info!(deposit, spectra, is_new, "saved a deposit");
-    let ParseReport { decoys, skipped, problems, mut warnings } = report;
+    let ParseReport { decoys, skipped, left_out, corrected_precursors, problems, mut warnings } =
+        report;
     let (context, doubts) = confirmed?;
     warnings.extend(doubts);
     let (lab, digest) = (api.lab.clone(), library::hex(&digest));
@@ -109,6 +110,8 @@ pub async fn save(
         spectra,
         decoys,
         skipped,
+        left_out,
+        corrected_precursors,
         problems,
         warnings,
         replaced,

@@ -33,7 +33,9 @@ impl Gzip {
             let lines = headers.get_all(name).iter();
             lines.flat_map(|line| line.to_str().unwrap_or("?").split(',')).map(str::trim)
         };
-        let is_gzip = |coding: &str| coding.trim().eq_ignore_ascii_case("gzip");
+        let is_gzip = |coding: &str| {
+            ["gzip", "x-gzip"].iter().any(|it| coding.trim().eq_ignore_ascii_case(it))
+        };
         let mut codings = list(header::CONTENT_ENCODING)
             .filter(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case("identity"));
         let is_in_body = match (codings.next(), codings.next()) {

@@ -47,7 +47,8 @@ impl RunReader {
                     return Ok(());
                 }
             }
-            for warning in entries.warnings() {
+            // The report has its own warnings about the whole file.
+            for warning in entries.warnings().iter().filter(|it| it.entry.is_some()) {
                 progress.suspend(|| eprintln!("warning: {warning}"));
             }
         }

@@ -1,26 +1,25 @@
 //! Reading the rows of a table, be it mzTab's or Percolator's.
 
+mod decoys;
+
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
 use super::columns::Columns;
+use super::metadata::Metadata;
 use super::pin_id::PinId;
 use super::ranks::Rank;
 use super::role::Role;
 use super::row::Match;
-use super::runs::{run_at_uri, run_path};
-use super::scores::{Score, is_match_q_value};
+use super::runs::run_path;
+use super::scores::Score;
 use super::table::Table;
 use super::{Stop, TableRules};
 use crate::fields::{self, Charge};
 use crate::lines::Lines;
-use crate::peptide::{Notation, PROTON, Peptide, PeptideError, names_no_modification};
-use crate::problem::Fault;
-use crate::protein_fields::{ProteinFields, lists_accessions};
-use crate::proteins::{Proteins, is_decoy_protein, may_name_a_target};
+use crate::peptide::{Notation, PROTON, Peptide, PeptideError, Spelling, names_no_modification};
 use crate::readers::Readers;
 use crate::reference::{Numbers, PercolatorId, Reference, id_references, references};
-use crate::sheet::{Header, Opened, Row, Sheet, fold};
+use crate::sheet::{Header, Opened, Row, Sheet};
 use crate::transcoding::decode;
 
 const NO_TABLE: &str = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
@@ -40,7 +39,7 @@ pub(super) fn read(
     table: &mut Table,
 ) -> Result<(), Stop> {
     let mut metadata = Metadata::read(&mut lines, table)?;
-    let find = |it: &Header| Columns::find(it, &rules.columns, metadata.q_value.as_deref());
+    let find = |it: &Header| Columns::find(it, rules, &metadata.declared);
     // A title may have a column's name too. If no line is a whole header, the widest says why.
     let mut refusals = Vec::new();
     let is_header = |header: &Header| {
@@ -76,6 +75,7 @@ pub(super) fn read(
             .to_owned()
             .into());
     }
+    table.has_implied_differences = columns.implies_differences;
     if columns.is_pin {
         table.summary.format = "pin";
     }
@@ -118,48 +118,6 @@ pub(super) fn read(
     Ok(last.map_or(Ok(()), |(_, row)| table.add(row))?)
 }
 
-/// What stands above the header.
-#[derive(Default)]
-struct Metadata {
-    /// Comet names it there.
-    only_run: String,
-    /// mzTab's `ms_run[1]`, and the file that it stands for.
-    runs: HashMap<String, String>,
-    q_value: Option<String>,
-}
-
-impl Metadata {
-    /// Reads all of an mzTab before its matches, and nothing of any other table.
-    fn read(lines: &mut Lines<'_>, table: &mut Table) -> Result<Self, Stop> {
-        let mut metadata = Self::default();
-        while let Some(line) = lines.next()? {
-            let text = decode(line.text);
-            match Vec::from_iter(text.split('\t').map(|it| it.trim().trim_matches('"')))[..] {
-                ["MTD", key, value, ..] if let Some(run) = key.strip_suffix("-location") => {
-                    table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
-                    let path = run_at_uri(value);
-                    table.declare_run(&path)?;
-                    metadata.runs.insert(run.to_owned(), path);
-                }
-                ["MTD", key, value, ..]
-                    if key.starts_with("psm_search_engine_score")
-                        && is_match_q_value(&fold(value)) =>
-                {
-                    metadata.q_value.get_or_insert(fold(&key["psm_".len()..]));
-                }
-                ["MTD" | "COM", ..] => {}
-                [first, ..] if first != "PSH" && table.summary.format == "mztab" => {}
-                _ => {
-                    lines.put_back();
-                    break;
-                }
-            }
-            table.summary.format = "mztab";
-        }
-        Ok(metadata)
-    }
-}
-
 struct Cells<'a> {
     row: &'a Row<'a>,
     columns: &'a Columns,
@@ -167,6 +125,10 @@ struct Cells<'a> {
 }
 
 impl Cells<'_> {
+    fn readers(&self) -> Readers {
+        self.rules.peptides.readers
+    }
+
     fn text(&self, role: Role) -> Option<String> {
         self.row.text(self.columns.of(role)).map(String::from)
     }
@@ -194,9 +156,10 @@ impl Cells<'_> {
             return Ok(None);
         }
 
-        let list = self.text(Role::Modifications).filter(|list| !names_no_modification(list));
-        let (peptide, is_list_read) =
-            self.columns.notation.read(&notation, plain.as_deref(), list.as_deref());
+        let (list, names) = (self.list_of_modifications(), self.text(Role::Names));
+        let (plain, list, names) = (plain.as_deref(), list.as_deref(), names.as_deref());
+        let spelling = Spelling { text: &notation, plain, list, names };
+        let (peptide, is_list_read) = self.columns.notation.read(self.readers(), spelling);
         let remarks = self.columns.of(Role::Remarks);
         let remarks = remarks.filter(|&it| Some(it) != self.columns.of(Role::Modifications));
         let unread = self.columns.of(Role::Modifications).filter(|_| !is_list_read);
@@ -224,11 +187,10 @@ impl Cells<'_> {
         if let Some((column, kind)) = self.columns.score {
             found.score = self.row.number(Some(column))?.and_then(|value| kind.of(value));
         }
-        found.rejected = found.score.is_some_and(Score::is_too_weak)
-            || self.text(Role::Verdict).is_some_and(|verdict| verdict == "Rejected")
-            || (self.columns.of(Role::Identified).is_some()
-                && self.text(Role::Identified).as_deref() != Some("+"))
-            || self.text(Role::OurVerdict).is_some_and(|verdict| verdict != "confident");
+        // Any tool may have a column of this name, so a word there is no error.
+        let rescored = self.row.number(self.columns.of(Role::Rescored)).unwrap_or_default();
+        found.rescored = rescored.filter(|it| it.is_finite());
+        found.rejected = found.score.is_some_and(Score::is_too_weak) || self.is_rejected();
         let is_tie = peptide == Err(PeptideError::Several);
         match self.marked_as_decoy(is_tie)?.max(our_id.map(|id| id.decoy)) {
             Some(decoy) => found.decoy = decoy,
@@ -247,6 +209,31 @@ impl Cells<'_> {
             found.references = Vec::from_iter(title.map(Reference::Title));
         }
         Ok(Some(Match { line: Some(self.row.line), notation, peptide: Some(peptide), ..found }))
+    }
+
+    fn list_of_modifications(&self) -> Option<String> {
+        let variable = self.text(Role::Modifications).filter(|list| !names_no_modification(list));
+        if self.columns.notation != Notation::PeptideShaker {
+            return variable;
+        }
+        // Its modified sequence says more than one of its two lists does.
+        let has = |role| self.columns.of(role).is_some();
+        let are_whole = has(Role::Modifications) && has(Role::FixedModifications);
+        let lists = Vec::from_iter(variable.into_iter().chain(self.text(Role::FixedModifications)));
+        (are_whole || !has(Role::Peptide)).then(|| lists.join(","))
+    }
+
+    /// Whether the table itself says that the match is not to be believed.
+    fn is_rejected(&self) -> bool {
+        let says = |role, words: &[&str]| {
+            self.text(role)
+                .is_some_and(|cell| words.iter().any(|it| it.eq_ignore_ascii_case(&cell)))
+        };
+        says(Role::Verdict, &["Rejected"])
+            || says(Role::Validation, &["Not Validated", "Rejected", "false", "no"])
+            || says(Role::Confidence, &["Low"])
+            || (self.columns.of(Role::Identified).is_some() && !says(Role::Identified, &["+"]))
+            || self.text(Role::OurVerdict).is_some_and(|verdict| verdict != "confident")
     }
 
     fn rank(&self, found: &Match, id: Option<&PercolatorId<'_>>) -> Result<Option<Rank>, String> {
@@ -354,94 +341,11 @@ impl Cells<'_> {
         found.calculated_mass = calculated(Role::CalculatedMass)?
             .or(calculated(Role::CalculatedMh)?.map(|mh| mh - PROTON))
             .or(calculated(Role::CalculatedMz)?.zip(charge).map(|(mz, z)| (mz - PROTON) * z));
+        if self.columns.implies_differences {
+            found.delta_mass =
+                neutral.zip(found.calculated_mass).map(|((measured, _), it)| measured - it);
+        }
         Ok(())
-    }
-
-    /// `None` if the columns of marks are blank. `is_tie` says that the row has several peptides.
-    fn marked_as_decoy(&self, is_tie: bool) -> Result<Option<bool>, String> {
-        let read = |column, flag, decoy: &str, target: &str| {
-            let Some(cell) = self.row.text(column) else { return Ok(None) };
-            let verdict = |mark: &str| {
-                let is_in = |marks: &str| marks.split(' ').any(|it| it.eq_ignore_ascii_case(mark));
-                (is_in(decoy) || is_in(target)).then(|| is_in(decoy))
-            };
-            // MetaMorpheus has a mark for each of a peptide's proteins: `T|D`. One peptide that a
-            // target shares is a target, but a tie with a decoy's other peptide is lost.
-            let mut marks = cell.split('|').map(|mark| verdict(mark.trim_end_matches(".0")));
-            let is_decoy = marks.try_fold(!is_tie, |so_far, mark| {
-                Some(if is_tie { so_far | mark? } else { so_far & mark? })
-            });
-            is_decoy.map(Some).ok_or_else(|| {
-                let what = format!("marks neither a decoy ({decoy}) nor a target ({target})");
-                format!("{}; {}", self.row.complaint(column, &what), leave_out(flag))
-            })
-        };
-        let (decoy, target) = match self.columns.has_initials {
-            true => ("1 true yes y + decoy d", "0 false no n - target t c target+decoy"),
-            false => (fields::DECOY_MARKS, fields::TARGET_MARKS),
-        };
-        let mut by_mark = None;
-        for &column in &self.columns.decoy_marks {
-            by_mark = by_mark.max(read(Some(column), "decoy", decoy, target).map_err(|why| {
-                format!("{why}. If T marks its targets, add --column label=NAME to that")
-            })?);
-        }
-        let label = self.columns.of(Role::Label);
-        Ok(by_mark.max(read(label, "label", "-1 false f decoy d", "1 +1 true t target c")?))
-    }
-
-    /// One in doubt counts as a decoy in an estimate of q-values, and is a problem if it passes.
-    fn judge_by_proteins(&self, found: &mut Match) {
-        let column = self.columns.of(Role::Proteins);
-        let runs_on = self.row.overflow().filter(|_| column == Some(self.columns.count - 1));
-        let list = Vec::from_iter(self.row.text(column).into_iter().chain(runs_on)).join("\t");
-        let proteins = self.proteins_in(&list);
-        found.decoy = proteins != Proteins::Target;
-        found.may_be_target = found.decoy && may_name_a_target(&list);
-        let what = "is a decoy whose description may hide a target; name what parts two proteins \
-                    with --protein-separator";
-        found.fault = (proteins == Proteins::InDoubt).then(|| self.row.complaint(column, what));
-        if !found.decoy && self.row.overflow().next().is_none() {
-            self.judge_by_all_lists(found);
-        }
-    }
-
-    fn proteins_in(&self, list: &str) -> Proteins {
-        let of_engine = (self.columns.notation == Notation::Peaks).then_some(':');
-        match self.rules.protein_separator.or(of_engine) {
-            Some(separator) => Proteins::of(list.split([separator, '\t']), is_decoy_protein),
-            None => Proteins::in_list(list, &[',', ';', '\t'], is_decoy_protein),
-        }
-    }
-
-    /// Such a list has kept its marks, so its target is a real one.
-    fn has_decoy_and_target(&self, list: &str) -> bool {
-        let mut names = list.split(self.rules.protein_separator.map_or([',', ';'], |it| [it; 2]));
-        names.any(|it| {
-            Proteins::in_free_text(it.as_bytes()) == Proteins::Decoy && is_decoy_protein(it.trim())
-        }) && self.proteins_in(list) == Proteins::Target
-    }
-
-    /// As in a library, since a tool may keep a decoy's mark in only one of its columns.
-    fn judge_by_all_lists(&self, found: &mut Match) {
-        let (mut fields, mut may_be_target) = (ProteinFields::of_match(), true);
-        for &column in &self.columns.protein_lists {
-            let list = self.row.text(Some(column)).unwrap_or_default();
-            if lists_accessions(self.row.title(column).as_bytes())
-                && self.has_decoy_and_target(&list)
-            {
-                return;
-            }
-            may_be_target &= may_name_a_target(&list);
-            for part in list.split(|letter| Some(letter) == self.rules.protein_separator) {
-                fields.add(self.row.title(column).as_bytes(), part.as_bytes(), Readers::Current);
-            }
-        }
-        let verdict = fields.verdict();
-        found.decoy = verdict != Ok(Proteins::Target);
-        found.may_be_target = found.decoy && may_be_target;
-        let doubt = (verdict == Ok(Proteins::InDoubt)).then_some(Fault::MayBeDecoy);
-        found.fault = verdict.err().or(doubt).map(|fault| fault.to_string());
     }
 }
 
