@@ -63,6 +63,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
 | [one-name-one-key.md](one-name-one-key.md) | Whom an invitation is for, and when an earlier key ends |
+| [a-move-is-a-handover.md](a-move-is-a-handover.md) | Why a lab that moves waits until its old machine is shut out |
 | [founding.md](founding.md) | Founding a mesh from one file |
 | [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
 | [releasing-0.3.md](releasing-0.3.md) | The old guides against the new release, the old folders, the wheel, and what was not tried |

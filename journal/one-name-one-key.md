@@ -44,7 +44,7 @@ It had let one sign, the contact, answer two questions, and had settled at `invi
 
 ## What is left
 
-- A key that a restored folder has forgotten, and that no running replica has seen, is not revoked. `invite` says so if it knows no live key. A generation for each node of each lab would close this, and needs a level.
+- A key that a restored folder has forgotten, and that no running replica has seen, is not revoked. `invite` says so if it knows no live key. [Level 17 has closed this](a-move-is-a-handover.md).
 - An unused invitation of 0.3.0 works as it did there, unless it gives another contact than the member's.
 - The checks of the folder, of the node's name and of its peers need today's `join`, so a lab that runs 0.3.0 lacks them. They guard against slips. The bearer of an invitation is trusted anyway.
 - Two live keys that 0.3.0 gave one node stay live until its next new key. Revoking the older at the upgrade would shut out the real member wherever P2 had happened.

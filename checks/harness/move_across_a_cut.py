@@ -1,9 +1,10 @@
 """A site with a gateway, its aggregators and a lab's only machine is cut off from the directory and the other site. The lab moves to a new machine
-as operating.md says, with `invite --replace`. There it gets a receipt, withdraws a deposit and blocks bo."""
+as operating.md says, with `invite --replace`. There its curator tries to deposit, to withdraw a deposit and to block bo."""
 
 import os
 import shutil
 import time
+from collections.abc import Sequence
 
 from .manual_mesh import founded
 from .operated_mesh import OperatedMesh
@@ -23,9 +24,18 @@ class TwoSites(OperatedMesh):
         os.setegid(own)
 
 
+def cut_the_site_off(is_total: bool = False, site_ports: Sequence[int] = (), other_ports: Sequence[int] = ()) -> None:
+    cut_off = f"{{ {OTHERS}, {os.getegid()} }}" if is_total else OTHERS
+    here, there = (", ".join(map(str, ports)) for ports in ([7201, 7301, *site_ports], [7000, "7100-7102", 7200, 7300, *other_ports]))
+    nft("add table ip cuts\nadd chain ip cuts out { type filter hook output priority 0; }\n"
+        f"add rule ip cuts out meta skgid {SITE} tcp dport {{ {there} }} drop\n"
+        f"add rule ip cuts out meta skgid {cut_off} tcp dport {{ {here} }} drop\n")
+    time.sleep(12)
+
+
 def move(registrar_reaches_site: bool = False, checks_removals: bool = False, is_total: bool = False) -> tuple[bool, bool]:
-    """Whether the cut-off gateway covers the lab as it was over 10 s later, and whether `join` named that gateway and exited with 3.
-    The administrator's commands reach the site unless the cut `is_total`."""
+    """Whether the cut-off gateway covers the lab as it was, over 10 s after a change was confirmed, and whether `join` named that gateway and exited
+    with 3. The administrator's commands reach the site unless the cut `is_total`. If the site has been told, the old machine is left running."""
     isolate()
     with founded(TwoSites) as mesh:
         def curate(*words: object) -> int:
@@ -42,11 +52,7 @@ def move(registrar_reaches_site: bool = False, checks_removals: bool = False, is
         until("the lab is searched", lambda: mesh.search([1], 1, bo)[2] == {1: [("hill", 1)]} and mesh.run("status").returncode == 0)
         shutil.copytree(mesh.folder / "hill", mesh.folder / "new")
 
-        cut_off = f"{{ {OTHERS}, {os.getegid()} }}" if is_total else OTHERS
-        nft("add table ip cuts\nadd chain ip cuts out { type filter hook output priority 0; }\n"
-            f"add rule ip cuts out meta skgid {SITE} tcp dport {{ 7000, 7100-7102, 7200, 7300 }} drop\n"
-            f"add rule ip cuts out meta skgid {cut_off} tcp dport {{ 7201, 7301 }} drop\n")
-        time.sleep(12)
+        cut_the_site_off(is_total)
         print(mesh.run("status", "--lab", "hill").stdout)
 
         config, mesh.http["new"], mesh.curators["new"] = mesh.folder / "new/node.toml", mesh.new_address(), mesh.curators["hill"]
@@ -58,6 +64,16 @@ def move(registrar_reaches_site: bool = False, checks_removals: bool = False, is
         if checks_removals:
             print(mesh.run("admin", "check-removals"))
         mesh.start("new")
+        if not (registrar_reaches_site or checks_removals and not is_total):
+            until("the new machine is searched", lambda: mesh.search([1], 0)[2] == {1: [("hill", 1)]})
+            confirmed = [mesh.try_to_deposit("new", 2)[0] < 300, mesh.at_lab("new", "/v1/deposits/1", method="DELETE")[0] < 300,
+                         curate("policy", "block", "bo") == 0]
+            print("the deposit, the withdrawal and the block are confirmed:", confirmed)
+            if not any(confirmed):
+                need("the old machine still answers", mesh.search([1], 1)[2] == {1: [("hill", 1)]})
+                mesh.stop("hill")
+        until("the new machine runs", lambda: mesh.health("new"))
+        curate("lab", "settle", "--old-machine-is-stopped")
         need("a receipt", mesh.deposit("new", 2)["deposit"] == 2)
         need("the withdrawal", curate("withdraw", first["digest"], "--yes") == 0)
         curate("policy", "block", "bo")

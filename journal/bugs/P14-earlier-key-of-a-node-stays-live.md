@@ -1,20 +1,20 @@
 # P14: A node's earlier key can stay live
 
-It was found by reading, as what the fix of [P1](P1-replaced-machine-speaks-for-its-lab.md) left. It is open.
+It was found by reading, as what the fix of [P1](P1-replaced-machine-speaks-for-its-lab.md) left.
 
-## How it shows
+## How it showed
 
-Such a machine does what P1 describes when it wakes. [The design](../one-name-one-key.md#what-is-left) lists every case.
+A lab joined after the backup of the administrator's folder, and was down while the replicas restarted. After a restore it moved with `--replace`. Its old machine woke, and answered for the lab.
 
-## Suspected cause
+## Cause
 
-Only a new key revokes the earlier ones, and only those that the administrator's folder or a running replica knows. An invitation that 0.3.0 wrote revokes none, and cannot tell a newcomer with no contact from the member of that name.
+A new key revoked only the serial numbers that the folder or a running replica knew. An invitation that 0.3.0 wrote revoked none.
 
-## Leads
+## Fix
 
-A generation for each node of each lab would cover forgotten keys, and needs a new level.
+From level 17 on, [one revocation ends every earlier generation](../a-move-is-a-handover.md#ending-every-earlier-key) of that lab's node. Invitations of 0.3.0 are refused.
+Two keys that 0.3.0 gave one node stay live, since nothing tells which is the member's. `status` names them.
 
 ## Tests
 
-`checks/probes/upgrades/machine_replaced_before_the_upgrade_speaks_for_its_lab.py` is expected to fail, and its control to pass. An invitation of 0.3.0 is now refused. `forgotten_key_outlives_its_replacement` passes, but only
-since the fix of [K36](K36-node-forgets-a-block.md) stops the leak by which they tell that the key is live.
+`a_new_key_revokes_those_that_nobody_knows_and_so_does_the_nodes_name`, `status_names_a_node_with_two_live_keys`, and the probe `forgotten_key_outlives_its_replacement`.

@@ -1,25 +1,19 @@
 # P80: A repeated `join` exits with 0 although the old key's revocation is not confirmed
 
-An independent tester of the fixes for `join` found it. It is a gap in [the fix of P70](P70-replaced-machine-is-covered-across-a-cut.md). The lost warning is mended, and the repeat is open.
+An independent tester of the fixes for `join` found it.
 
-## How it shows
+## How it showed
 
-In P70's cut, the restored folder had no `node.toml`, and `--token-file` named the file with the old token. `join` exited with 1, and said to repeat it with another file. The repeat exited with 0, and neither warned.
-The cut-off gateway covered the lab without its new deposit, and gave a withdrawn hit to a blocked researcher (BRIEF-2, FRESH-1). Any repeat after an exit with 3 gives 0 too.
+A gateway was down while a lab got a new key, so `join` warned and exited with 3. The same command then exited with 0, although nothing had changed.
 
 ## Cause
 
-`cli/commands/join.rs` saved the token before it warned, and a refusal of the file ended the command. `admin/join.rs` answers a repeat without asking the registrar.
+`admin/join.rs` answered a repeat without asking anybody.
 
-## What is mended
+## Fix
 
-`join` warns before it saves the token. That costs nothing. If the file is refused, it still exits with 1.
-
-## What is left
-
-A repeat gives no warning and exits with 0. No fix has been tried. `join` could keep a mark in the folder while the revocation is unconfirmed, and ask the registrar again. A repeat that starts the node must still do so if the registrar is down.
+The open [handover](../a-move-is-a-handover.md) is a file beside the key. Every `join` that finds it asks the directory, and warns until it is over. A repeat that starts the node still does so if nobody answers.
 
 ## Tests
 
-`join_warns_of_a_silent_gateway_even_if_it_cannot_save_the_token` and the probe `refused_token_file_hides_joins_warning` pass.
-The probe `repeated_join_forgets_its_warning` is expected to fail, and its control to pass.
+`join_names_a_gateway_that_has_not_heard_of_the_replaced_key`, and the probes `repeated_join_forgets_its_warning` and `refused_token_file_hides_joins_warning`.

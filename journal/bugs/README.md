@@ -27,12 +27,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
-| G24 | [A node that was taken out of `peers`, and reaches no directory, answers with an old context](G24-cut-off-node-vouches-for-an-old-context.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
-| P70 | [A lab that moved during a cut is still covered through its old machine](P70-replaced-machine-is-covered-across-a-cut.md) |
-| P80 | [A repeated `join` exits with 0 although the old key's revocation is not confirmed](P80-repeated-join-forgets-its-warning.md) |
 | X47 | [A replacement stays synthetic although its SDRF file says `not synthetic`](X47-replacement-stays-synthetic-against-its-sheet.md) |
-| P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
@@ -791,6 +787,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | P71 | [`join` wrote over a restored key if the folder had no `node.toml`](P71-join-overwrites-a-restored-key.md) |
 | P81 | [`join` called a folder with a damaged `authority.pem` another node's](P81-join-calls-a-damaged-folder-another-nodes.md) |
+| G24 | [A node that was taken out of `peers`, and reaches no directory, answers with an old context](G24-cut-off-node-vouches-for-an-old-context.md) |
+| P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
+| P80 | [A repeated `join` exits with 0 although the old key's revocation is not confirmed](P80-repeated-join-forgets-its-warning.md) |
+| P70 | [A lab that moved during a cut is still covered through its old machine](P70-replaced-machine-is-covered-across-a-cut.md) |
 | P72 | [On a new machine, `lab deposits` could not name the lost files](P72-new-machine-cannot-name-lost-files.md) |
 | P50 | [A lab that moved to a new machine lost every context](P50-new-machine-loses-every-context.md) |
 | P51 | [A lab forgot that it lacked contexts](P51-lab-forgets-that-it-lacks-contexts.md) |

@@ -1,12 +1,11 @@
 """ACCESS-4, BACKUP-5. A lab joined after the backup of the administrator's folder. It is down, and the replicas have restarted since. After a restore,
-it moves to a new machine with --replace. The old machine must not answer a researcher who is blocked there. `control` restores nothing."""
+it moves to a new machine with --replace. Once that is down too, the old machine must not answer for the lab. `control` restores nothing."""
 import shutil
 import sys
 
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
-from checks.harness.verdict import until
-from checks.probes.kits.second_machine import leaks_after_a_block_at
+from checks.harness.verdict import until, within
 
 CONTROL = "control" in sys.argv[1:]
 with founded(OperatedMesh) as mesh:
@@ -22,4 +21,8 @@ with founded(OperatedMesh) as mesh:
     until("the new machine joins", lambda: mesh.try_to_join("hill", folder="new").returncode == 0)
     shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
     mesh.start("new")
-    sys.exit(leaks_after_a_block_at(mesh, "new", "hill"))
+    until("the new machine is searched", lambda: mesh.search([1])[2].get(1))
+    mesh.stop("new")
+    mesh.start("hill")
+    print("the old machine gives", hits := within(12, lambda: mesh.search([1])[2].get(1), 0.1))
+    sys.exit(bool(hits))

@@ -9,8 +9,8 @@ from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until
 
 with founded(OperatedMesh) as mesh:
-    mesh.join("hill", start=False)
     mesh.until_healthy("gateway-1")
+    mesh.join("hill", start=False)
     mesh.stop("gateway-1")
     mesh.invite("hill", replace=True)
     need("the first join warns", mesh.try_to_join("hill").returncode == 3)

@@ -1,7 +1,8 @@
 """G24. CTX-3: "A correction is in force within 10 s." CTX-4: "A node that may have missed a correction is missing for `where`."
 
 One node of two hangs for a moment, in which the curator takes it out of the other's `peers` and removes a deposit's disease. It then reaches neither
-that peer nor the directory. 11 s later, no search for that disease may find the deposit. With `control` the directory goes on running."""
+that peer nor the directory. If that is confirmed, no search for that disease may find the deposit 11 s later. If it is refused, it must succeed
+once that node is stopped and the curator has said so. With `control` the directory goes on running."""
 import sys
 import time
 
@@ -16,6 +17,9 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh:
         status, answer = mesh.search([spectrum_of(peptide_number(1))], where={"disease": ["Ebola"]}, deadline_ms=3000)
         return status == 200 and len(answer["results"][0]["hits"])
 
+    def correct():
+        return command(mesh, "lab", "context", 1, "--disease", "", "--url", peer["status_url"])
+
     unlisted, peer = mesh.nodes("lab")
     need("the run", deposit(mesh, 20, "--disease", "Ebola"))
     until("it is found by its disease", hits)
@@ -23,8 +27,11 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     with paused(unlisted):
         reconfigure(mesh, peer, peers=[])
         until_healthy(peer)
-        need("the correction", command(mesh, "lab", "context", 1, "--disease", "", "--url", peer["status_url"]))
-        stop(mesh, peer, *([] if "control" in sys.argv else mesh.nodes("directory")))
+        if is_confirmed := correct():
+            stop(mesh, peer, *([] if "control" in sys.argv else mesh.nodes("directory")))
+    if not is_confirmed:
+        stop(mesh, unlisted)
+        need("the correction", command(mesh, "lab", "settle", "--old-machine-is-stopped", "--url", peer["status_url"]) and correct())
     time.sleep(11)
     print("hits for the removed disease:", stale := within(4, hits))
 sys.exit(bool(stale))

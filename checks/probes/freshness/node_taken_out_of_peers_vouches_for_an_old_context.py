@@ -1,7 +1,7 @@
 """G15. CTX-3: "A correction is in force within 10 s." CTX-4: "A node that may have missed a correction is missing for `where`."
 
-One node of two hangs, so the curator takes it out of the other's `peers`, and then removes a deposit's disease. The hung node wakes 11 s later,
-while the other is down. No search for that disease may find the deposit. With `control` the hung node is restarted instead."""
+One node of two hangs, so the curator takes it out of the other's `peers`, wrongly calls it stopped, and removes a deposit's disease.
+The hung node wakes 11 s later, while the other is down. No search for that disease may find the deposit. With `control` the hung node is restarted instead."""
 import sys
 import time
 
@@ -23,6 +23,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     with paused(hung):
         reconfigure(mesh, other, peers=[])
         until_healthy(other)
+        command(mesh, "lab", "settle", "--old-machine-is-stopped", "--url", other["status_url"])
         need("the correction", command(mesh, "lab", "context", 1, "--disease", "", "--url", other["status_url"]))
         time.sleep(11)
         stop(mesh, other)

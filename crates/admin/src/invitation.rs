@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, Roster};
-use net::{Credentials, Identity, Role};
+use net::{Credentials, Identity, Level, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
@@ -169,7 +169,13 @@ impl AdminFolder {
         let needs_old_folder = old_key.is_some()
             || (standing.is_member && said.is_none() && !standing.has_contact(contact));
 
-        let identity = self.new_identity(Role::Guest, &terms.node).await?;
+        // The node's key will have the guest's generation.
+        let mut identity = self.new_identity(Role::Guest, node).await?;
+        identity.generation = identity.generation.max(roster.revoked().generation_for(node));
+        if purpose == Purpose::NewKey && roster.level >= Level::THIRD {
+            let known = standing.keys().filter(|key| key.name == *node).map(|key| key.generation);
+            identity.generation = known.fold(identity.generation, u32::max).saturating_add(1);
+        }
         let invitation = Invitation {
             version: VERSION,
             lab: terms.lab.clone(),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
+use directory::{DirectoryClient, Handover, Hearing};
 use net::{CertificateRequest, Credentials, Endpoint, Identity, NetConfig};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
 use node::enrolment;
@@ -20,11 +21,24 @@ const UNSHOWN_TOKEN: &str = "unshown.token";
 pub struct Joined {
     pub config: PathBuf,
     pub outcome: JoinOutcome,
-    /// Set if the node's earlier key was revoked, and that is not yet in force everywhere or safe.
-    pub unconfirmed: Option<Unconfirmed>,
 }
 
 impl Joined {
+    /// The gateways that the node's [`Handover`] waits for, unless it is over or the operator ends it.
+    pub async fn awaited_gateways(&self, is_stopped: bool) -> anyhow::Result<Option<Unconfirmed>> {
+        let NodeConfig { net: files, directory: replicas, .. } = NodeConfig::load(&self.config)?;
+        let handover = Handover::of_key(&files);
+        if is_stopped {
+            handover.end().context("cannot end the handover")?;
+        }
+        if handover.unconfirmed().is_none() {
+            return Ok(None);
+        }
+        let endpoint = Endpoint::new(&files)?;
+        Hearing::new(&endpoint, &replicas).ask().await;
+        Ok(handover.review(&DirectoryClient::new(endpoint, replicas)).await)
+    }
+
     /// Erases the copy from which a `join` that was cut short would show the token again.
     pub fn token_was_shown(&self) -> io::Result<()> {
         fs::remove_file(self.config.with_file_name(UNSHOWN_TOKEN))
@@ -60,10 +74,9 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     let guest = Endpoint::new(&invitation.guest.save(guest_dir.path())?)?;
     let application = Application::in_dir(&dir, guest.identity().serial);
     if is_present(&config)? {
-        let (outcome, unconfirmed) =
-            join_again(&invitation, &guest, &application, &config, &placement).await?;
+        let outcome = join_again(&invitation, &guest, &application, &config, &placement).await?;
         let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
-        return Ok(Joined { config, outcome, unconfirmed });
+        return Ok(Joined { config, outcome });
     }
     let files = NetConfig::in_dir(&dir);
     if is_present(&files.certificate)? {
@@ -88,13 +101,13 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         tuning: Default::default(),
     };
     node.check().context("the node could not start, so nothing was sent to the registrar")?;
-    let (credentials, unconfirmed) = application.submit(&invitation, &guest, peers).await?;
+    let credentials = application.submit(&invitation, &guest, peers, &node.net).await?;
     keep_name_key(&node.net, &credentials)?;
     credentials.save(&dir)?;
     net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     write_node_config(&config, &node)?;
     application.finish()?;
-    Ok(Joined { config, outcome: JoinOutcome::New(token), unconfirmed })
+    Ok(Joined { config, outcome: JoinOutcome::New(token) })
 }
 
 /// Whose certificate lies at `place`. It must be the invited node's, since its key will be replaced.
@@ -197,7 +210,7 @@ async fn join_again(
     application: &Application,
     config: &Path,
     placement: &Placement,
-) -> anyhow::Result<(JoinOutcome, Option<Unconfirmed>)> {
+) -> anyhow::Result<JoinOutcome> {
     let file = NodeConfig::load(config)?;
     let contradicted = placement.flags_against(&file);
     let NodeConfig { net: files, role, .. } = file;
@@ -210,7 +223,7 @@ async fn join_again(
     let Identity { name: node, serial, .. } = own_identity(&files, invitation, guest, config)?;
     if !is_present(&application.key)? {
         if is_present(&application.request)? {
-            return Ok((JoinOutcome::Repeated(contradicted), None));
+            return Ok(JoinOutcome::Repeated(contradicted));
         }
         ensure!(
             invitation.old_key.is_none_or(|key| key == serial),
@@ -229,7 +242,7 @@ async fn join_again(
         }
     }
     let peers = if let RoleConfig::Lab(lab) = &role { lab.peers.len() } else { 0 };
-    let (credentials, unconfirmed) = match application.submit(invitation, guest, peers).await {
+    let credentials = match application.submit(invitation, guest, peers, &files).await {
         Err(error) if error.to_string().ends_with(ALREADY_USED) => {
             application.abandon()?;
             return Err(error);
@@ -244,7 +257,7 @@ async fn join_again(
         && matches!(&role, RoleConfig::Lab(lab) if lab.leaves != invitation.leaves || lab.region != invitation.region);
     let moved = if is_other_place { move_lab(config, invitation)? } else { Move::NotAsked };
     application.finish()?;
-    Ok((JoinOutcome::NewKey(moved), unconfirmed))
+    Ok(JoinOutcome::NewKey(moved))
 }
 
 /// The rest of the file stays as its operator wrote it, comments too.
@@ -275,12 +288,14 @@ impl Application {
         Application { request: file("csr"), key: file("key") }
     }
 
+    /// It begins the handover, if there is one, before the new key can be among the node's `files`.
     async fn submit(
         &self,
         invitation: &Invitation,
         guest: &Endpoint,
         peers: usize,
-    ) -> anyhow::Result<(Credentials, Option<Unconfirmed>)> {
+        files: &NetConfig,
+    ) -> anyhow::Result<Credentials> {
         let key_in_place = NetConfig::in_dir(self.key.parent().expect("it is in a folder")).key;
         if !is_present(&self.request)? {
             let CertificateRequest { request, key } = CertificateRequest::generate()?;
@@ -292,8 +307,9 @@ impl Application {
         let request = peer_count::attach(peers, &fs::read_to_string(&self.request)?);
         let reply = enrolment::apply(guest, &invitation.registrar, request).await?;
         let (unconfirmed, certificate) = unconfirmed::detach(&reply);
+        unconfirmed.map(|nodes| Handover::of_key(files).begin(&nodes)).transpose()?;
         let authority = invitation.guest.authority.clone();
-        Ok((Credentials { authority, certificate: certificate.to_owned(), key }, unconfirmed))
+        Ok(Credentials { authority, certificate: certificate.to_owned(), key })
     }
 
     fn finish(&self) -> anyhow::Result<()> {

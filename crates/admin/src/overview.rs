@@ -12,6 +12,7 @@ use crate::AdminFolder;
 use crate::conduct::Conduct;
 use crate::diagnosis::{Diagnosis, Evidence, Witnesses};
 use crate::gaps::{Gaps, absences};
+use crate::purpose::nodes_with_several_keys;
 
 /// Gateways and aggregators check in every two seconds.
 const SILENT_AFTER: Duration = Duration::from_secs(8);
@@ -148,6 +149,8 @@ impl AdminFolder {
         let labs_of =
             |nodes: &[Identity]| BTreeSet::from_iter(nodes.iter().filter_map(Identity::lab_id));
         let shut_out = &labs_of(&shut_out) - &labs_of(&certified);
+        let keys = certified.iter().chain(last_check_ins.iter().map(|seen| &seen.node));
+        let mut twins = nodes_with_several_keys(keys);
         let unheard = unheard(certified, &last_check_ins);
         nodes.extend(unheard_lines(&unheard));
         let is_stale = |seen: &LastCheckIn| seen.age >= SILENT_AFTER || is_mute(seen);
@@ -158,9 +161,10 @@ impl AdminFolder {
             let lines = lab_lines(roster, &last_check_ins).into_iter().zip(diagnoses);
             let short = labs_that_miss_a_node(&last_check_ins);
             let lines = lines.zip(&roster.labs);
-            Vec::from_iter(
-                lines.map(|((line, found), lab)| line.with(found, short.contains(&lab.id))),
-            )
+            Vec::from_iter(lines.map(|((mut line, found), lab)| {
+                line.warnings.extend(twins.remove(&lab.id).into_iter().flatten());
+                line.with(found, short.contains(&lab.id))
+            }))
         });
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())

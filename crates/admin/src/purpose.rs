@@ -1,12 +1,13 @@
 //! What an invitation is for. A lab's name stands for one lab, and the name of one of its nodes for
 //! one machine with one live key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{bail, ensure};
 use directory::Roster;
 use net::Identity;
 use serde::{Deserialize, Serialize};
+use spectra::LabId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +31,24 @@ pub struct InvitationTerms {
     /// The names by which curators reach the node over HTTPS.
     pub hosts: Vec<String>,
     pub days: u16,
+}
+
+/// A warning for each, by lab. Release 0.3.0 left such keys, and so can a restore of every record.
+pub(crate) fn nodes_with_several_keys<'a>(
+    live: impl Iterator<Item = &'a Identity>,
+) -> BTreeMap<LabId, Vec<String>> {
+    let mut keys = BTreeMap::<_, BTreeSet<u64>>::new();
+    for (lab, key) in live.filter_map(|key| Some((key.lab_id()?, key))) {
+        keys.entry((lab, &key.name)).or_default().insert(key.serial);
+    }
+    let mut warnings = BTreeMap::<_, Vec<_>>::new();
+    for ((lab, node), serials) in keys.into_iter().filter(|(_, serials)| serials.len() > 1) {
+        warnings.entry(lab).or_default().push(format!(
+            "its node {node} has several live keys, {serials:?}, so an old machine could speak for \
+             the lab. Revoke the old ones, or give the node a new key with `admin invite --replace`"
+        ));
+    }
+    warnings
 }
 
 /// What is known of one lab's name.

@@ -157,7 +157,8 @@ impl Registrar {
         )?;
         let purpose = stub.purpose.context(TOO_OLD)?;
         // Also for a repeated request, since the first may have been cut short after it had revoked.
-        let era = if stub.replaces.is_empty() { None } else { Some(self.directory.era().await?) };
+        let is_new_key = purpose == Purpose::NewKey;
+        let era = if is_new_key { Some(self.directory.era().await?) } else { None };
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok((earlier.certificate, era));
@@ -173,7 +174,8 @@ impl Registrar {
         let serial = serial_for(guest.serial);
         // A try that was cut short may have added the lab, but only after it had noted its key.
         // A restored folder may know no key at all.
-        let has_passed = roster.used_invitations.contains(&(guest.serial, hash))
+        let is_repeated = roster.used_invitations.contains(&(guest.serial, hash));
+        let has_passed = is_repeated
             && (standing.keys().any(|key| key.serial == serial)
                 || standing.keys().next().is_none());
         if !has_passed {
@@ -182,15 +184,17 @@ impl Registrar {
         }
         let mut earlier_keys = standing.live_keys_of(&stub.terms.node);
         earlier_keys.retain(|key| *key != serial);
-        ensure!(
-            earlier_keys.is_subset(&stub.replaces),
-            "{} already has a key that this invitation was not written to replace; ask for another",
-            stub.terms.node
-        );
-
         let lab = seat_for(&stub.terms, &roster, &self.folder.certified_labs()?);
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
         let identity = Identity { serial, generation: guest.generation, ..identity };
+        // The directory tells of a later key even if this folder has forgotten it.
+        let latest = identity.full_name().and_then(|name| roster.revoked_names.get(&name));
+        let is_overtaken = is_new_key && !is_repeated && latest >= Some(&identity.generation);
+        ensure!(
+            earlier_keys.is_subset(&stub.replaces) && !is_overtaken,
+            "{} already has a key that this invitation was not written to replace; ask for another",
+            stub.terms.node
+        );
         ensure!(!roster.revoked().covers(&identity), "{identity} has been revoked");
         let certificate = self.authority.sign(request, &identity, &stub.terms.hosts)?;
         self.directory.use_invitation(guest.serial, hash).await?;
@@ -199,8 +203,8 @@ impl Registrar {
         // Its nodes must confirm it, since a lab that seems new may have been forgotten in a restore.
         self.directory.add_labs(vec![lab]).await?;
         // Or a machine that was replaced could wake up, and speak for the lab.
-        for serial in &earlier_keys {
-            self.directory.revoke_certificate(*serial).await?;
+        if is_new_key {
+            self.directory.revoke_keys_before(&identity, &earlier_keys, roster.level).await?;
         }
         stub.redeemed =
             Some(Redemption { request: request.to_owned(), certificate: certificate.clone() });

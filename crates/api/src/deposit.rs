@@ -155,6 +155,14 @@ pub struct AcceptedLoss {
     pub lost: Option<String>,
 }
 
+/// The lab no longer waits for these machines to be shut out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoppedMachines {
+    pub lab: String,
+    /// The nodes whose old machines count as stopped from now on. It is empty if none was awaited.
+    pub nodes: Vec<String>,
+}
+
 /// A majority of the directory has recorded that the lab has left the mesh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Departure {

@@ -31,7 +31,7 @@ pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
     DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MEASURED_AT, PresentContext,
-    Removals, SEEN, SetAsideFile, SettledDeposit, UPLOAD, Withdrawal,
+    Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UPLOAD, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use filter_marks::{FilterMark, FilterMarks};

@@ -21,7 +21,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -287,6 +287,18 @@ fn adopt() {}
     (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn accept_loss() {}
+
+/// Say that the lab's old machines are stopped.
+///
+/// A node that replaces another machine answers changes with 503 until every gateway has shut that
+/// machine out. One whose `peers` leave out a former peer answers corrections with 409. This ends both
+/// waits. It is safe to retry.
+#[utoipa::path(delete, path = "/v1/old-machines", tag = "lab", responses(
+    (status = 200, description = "The node waits for no old machine.", body = crate::StoppedMachines),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+))]
+fn forget_old_machines() {}
 
 /// Take the lab out of the mesh, for good.
 ///

@@ -226,6 +226,11 @@ impl Lab {
         self.ask(&Method::POST, "/v1/adoptions").await
     }
 
+    /// Says that the machines which the node replaces, or no longer lists as peers, are stopped.
+    pub async fn forget_old_machines(&self) -> Result<api::StoppedMachines, Error> {
+        self.ask(&Method::DELETE, "/v1/old-machines").await
+    }
+
     /// Lets the lab answer again, without the changes of policy that it has lost.
     pub async fn accept_lost_policy(&self) -> Result<LabPolicy, Error> {
         self.ask(&Method::DELETE, "/v1/policy/losses").await

@@ -85,6 +85,9 @@ pub enum KeeperCall {
     WhoIsUnseated(Awaited),
     /// Asks which gateways, by key, have neither saved the records up to here, nor spoken for so long.
     SilentGateways(Cursor, Duration),
+    /// A lab asks which gateways have not saved every record so far. It may name some that have never
+    /// been heard. Since level 17.
+    GatewaysLacking(Awaited),
 }
 
 /// The keepers that a quorum still waits for, by name. It is empty if the quorum is there.

@@ -12,6 +12,7 @@ mod error;
 #[doc(hidden)]
 pub mod fuzzing;
 mod glance;
+mod handover;
 mod hearing;
 mod held;
 pub mod keepers;
@@ -49,6 +50,7 @@ pub use era::{Cursor, Era, Stamp, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;
 pub use error::DirectoryError;
 pub use glance::Census;
+pub use handover::{Handover, describe_handover};
 pub use hearing::Hearing;
 pub use held::HeldRevocations;
 pub use keeping::keep_forever;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use net::{Level, Revoked, Role};
+use net::{Identity, Level, Revoked, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
@@ -29,7 +29,8 @@ pub enum Revocation {
     Lifted(Exclusion, Vec<Stamp>),
     /// The administrator gave up the lab's deposit of this digest, perhaps while the lab was down.
     Retirement(LabId, [u8; 32]),
-    /// Every certificate of this name whose generation is below the number.
+    /// Every certificate of this name whose generation is below the number. From level 17 on, it may
+    /// be a [full name](Identity::full_name), which a lab of 0.4.0 keeps and passes on like any other.
     Name(String, u32),
     /// The invitation of this serial number has been used, for the request of this hash.
     Invitation(u64, [u8; 32]),
@@ -86,6 +87,12 @@ impl Revocation {
             | Revocation::Unplaced(_) => keepers::LEVEL,
             _ => Level::FIRST,
         }
+    }
+
+    /// Ends every key that a lab's node had before this one, known or not.
+    pub fn of_keys_before(key: &Identity) -> Option<Revocation> {
+        let name = key.full_name().filter(|_| key.generation > 0)?;
+        Some(Revocation::Name(name, key.generation))
     }
 
     /// A lifting that ends nothing by name, and says that the administrator undid the exclusion in

@@ -83,6 +83,7 @@ pub enum Cause {
     Unheard,
     Outdated,
     Damaged,
+    Handover,
     DiskHangs,
     DiskFails,
     Stuck,

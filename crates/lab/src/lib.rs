@@ -86,6 +86,8 @@ pub async fn run(
         AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
     let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
+    let (disk, asking) = (storage.clone(), directory.clone());
+    tokio::spawn(async move { disk.old_machines.see_handover_through(&asking).await });
     let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {
         let own = endpoint.identity().clone();

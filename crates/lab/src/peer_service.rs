@@ -40,13 +40,19 @@ pub async fn serve(
     let service = Arc::new(PeerService { driver, access, notices, imports });
     let room = Arc::new(Semaphore::new(MAX_LINKS));
     loop {
-        let link = match PeerLink::new(listener.accept().await, &own) {
+        let (connection, storage) = (listener.accept().await, service.driver.storage().clone());
+        let caller = connection.peer().clone();
+        let link = match PeerLink::new(connection, &own) {
+            Ok(_) if storage.old_machines.open_handover().is_some() => continue,
             Ok(link) => link,
             Err(error) => {
                 tracing::warn!(%error, "turned a node away");
                 continue;
             }
         };
+        if storage.old_machines.note_caller(&caller) {
+            tokio::task::spawn_blocking(move || storage.old_machines.save_callers());
+        }
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let service = service.clone();
         tokio::spawn(async move {

@@ -64,8 +64,8 @@ pub struct Identity {
     /// The number by which the certificate is revoked: the low half of its X.509 serial number.
     /// A renewal keeps it, so that one revocation covers the old certificate and the new.
     pub serial: u64,
-    /// How often its name had been revoked when it was certified. So revoking a name covers every
-    /// key so far and no later one, without a list of those keys or a clock.
+    /// It rises whenever its name is revoked, and with each new key of a lab's node. So one revocation
+    /// covers every key so far and no later one, without a list of those keys or a clock.
     #[serde(default)]
     pub generation: u32,
 }
@@ -85,6 +85,11 @@ impl Identity {
 
     pub fn lab_id(&self) -> Option<LabId> {
         self.lab.as_ref().map(|(id, _)| *id)
+    }
+
+    /// `NODE/LAB`, for a lab's node, since nodes of different labs may bear one name.
+    pub fn full_name(&self) -> Option<String> {
+        self.lab.as_ref().map(|(_, lab)| format!("{}/{lab}", self.name))
     }
 
     /// What a PEM certificate claims. Its signature is not checked here.
@@ -220,7 +225,8 @@ impl Service {
 pub struct Revoked {
     pub serials: BTreeSet<u64>,
     pub labs: BTreeSet<LabId>,
-    /// For each revoked name, the first [generation](Identity::generation) that is still good.
+    /// For each revoked name or [full name](Identity::full_name), the first
+    /// [generation](Identity::generation) that is still good.
     #[serde(default)]
     pub names: BTreeMap<String, u32>,
 }
@@ -239,14 +245,18 @@ impl Revoked {
         *first_good = below.max(*first_good);
     }
 
-    /// What a new certificate under this name must bear.
+    /// What a new certificate under this name must bear, in whichever lab. No key so far has a higher.
     pub fn generation_for(&self, name: &str) -> u32 {
-        self.names.get(name).copied().unwrap_or(0)
+        let is_meant = |revoked: &str| revoked.split('/').next() == Some(name);
+        let meant = self.names.iter().filter(|(revoked, _)| is_meant(revoked));
+        meant.map(|(_, first_good)| *first_good).max().unwrap_or(0)
     }
 
     pub fn covers(&self, identity: &Identity) -> bool {
+        let is_below = |name: &str| Some(&identity.generation) < self.names.get(name);
         self.serials.contains(&identity.serial)
-            || identity.generation < self.generation_for(&identity.name)
+            || is_below(&identity.name)
+            || identity.full_name().is_some_and(|name| is_below(&name))
             || identity.lab_id().is_some_and(|lab| self.labs.contains(&lab))
     }
 }

@@ -109,6 +109,11 @@ pub(super) fn advice(cause: Cause) -> &'static str {
              one is left, the administrator gives it up with `spectramesh admin retire`. After a \
              restore, the lab's `/healthz` says whether it needs `spectramesh lab settle`."
         }
+        Cause::Handover => {
+            "The administrator should bring those gateways back, or revoke any that is gone for \
+             good. Or stop the old machine, and run `spectramesh lab settle \
+             --old-machine-is-stopped` at the new one."
+        }
         Cause::DiskHangs | Cause::DiskFails | Cause::PolicyUnsaved => {
             "Check the node's disk, and that the node may write to its folders."
         }

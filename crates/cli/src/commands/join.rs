@@ -7,7 +7,7 @@ use admin::{Invitation, JoinOutcome, Move, Placement};
 use anyhow::{Context, ensure};
 use node::config::{LabConfig, NodeConfig};
 
-use super::admin::removal::{NOT_EVERYWHERE, listed};
+use super::admin::removal::NOT_EVERYWHERE;
 use crate::logging::Logging;
 
 #[derive(clap::Args)]
@@ -41,6 +41,10 @@ pub struct Arguments {
     /// command leaves the file as it is.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The machine that this node replaces is stopped for good. The lab then confirms changes without
+    /// waiting until every gateway has shut that machine out.
+    #[arg(long)]
+    old_machine_is_stopped: bool,
     /// Only set the node up, for a service manager to start.
     #[arg(long)]
     no_start: bool,
@@ -64,21 +68,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Placement { dir: arguments.dir, data_dir: arguments.data_dir, is_listen_given, lab };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let joined = runtime.block_on(admin::join(invitation, placement))?;
+    let awaited = runtime.block_on(joined.awaited_gateways(arguments.old_machine_is_stopped))?;
     drop(runtime);
-
-    // This comes before anything that can fail, since a repeated command does not learn it again.
-    if let Some(nodes) = &joined.unconfirmed {
-        let who = match nodes.is_empty() {
-            true => "the registrar could not learn who has heard of that".to_owned(),
-            false => format!("these nodes have not confirmed that: {}", listed(nodes)),
-        };
-        eprintln!(
-            "warning: this node has joined, and its earlier key is revoked, but {who}. A machine that \
-             still runs with that key may go on answering for {name}, with its old deposits and \
-             policy. Stop it, or have the administrator run `spectramesh admin check-removals` until \
-             that succeeds."
-        );
+    if let Some(gateways) = &awaited {
+        eprintln!("warning: this node has joined, but {}.", directory::describe_handover(gateways));
     }
+
     let path = joined.config.display();
     match &joined.outcome {
         JoinOutcome::New(token) => {
@@ -126,7 +121,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !arguments.no_start {
         arguments.logging.start();
         node::run(&NodeConfig::load(&joined.config)?, None, || mimalloc::collect(true))?;
-    } else if joined.unconfirmed.is_some() {
+    } else if awaited.is_some() {
         return Ok(ExitCode::from(NOT_EVERYWHERE));
     }
     Ok(ExitCode::SUCCESS)

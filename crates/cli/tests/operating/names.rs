@@ -129,6 +129,43 @@ async fn a_new_key_revokes_a_running_one_that_the_folder_has_forgotten() {
 }
 
 #[tokio::test]
+async fn a_new_key_revokes_those_that_nobody_knows_and_so_does_the_nodes_name() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    let forget = || fs::remove_dir_all(operator.path("mesh/issued")).unwrap();
+    office.admit("dale --node hill", "namesake");
+    office.admit("hill", "first");
+    forget();
+    office.invite("hill --replace", "stale");
+    for folder in ["second", "third"] {
+        office.admit("hill --replace", folder);
+        forget();
+    }
+    assert!(operator.fail(&join("stale", "late")).contains("already has a key"));
+    let live = office.are_live(["namesake", "first", "second", "third"]).await;
+    assert_eq!(live, [true, false, false, true]);
+
+    office.invite("hill --replace", "unused");
+    operator.run("admin revoke-certificate hill");
+    assert_eq!(office.are_live(["third"]).await, [false]);
+    office.admit("hill --replace", "fourth");
+    assert_eq!(office.are_live(["fourth"]).await, [true]);
+}
+
+#[tokio::test]
+async fn status_names_a_node_with_two_live_keys() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.admit("hill", "hill");
+    let is_named = || operator.status().to_string().contains("hill has several live keys");
+    assert!(!is_named());
+    let key = Identity::from_pem(&office.read("hill/node.pem")).unwrap();
+    let mesh = admin::AdminFolder::open(&operator.path("mesh")).unwrap();
+    mesh.certify(&Identity { serial: 7, ..key }, &[], &operator.path("twin")).unwrap();
+    assert!(is_named());
+    office.admit("hill --replace", "hill");
+    assert!(!is_named());
+}
+
+#[tokio::test]
 async fn a_further_node_follows_the_first_and_must_know_of_it() {
     let office @ Office { operator, .. } = &Office::open().await;
     office.invite("hill", "founding");

@@ -107,6 +107,16 @@ async fn join_names_a_gateway_that_has_not_heard_of_the_replaced_key() {
     assert!(ended.status.code() == Some(3) && warning.contains("silent"), "{warning}");
     assert!(fs::read_to_string(operator.path("new/node.pem")).unwrap().starts_with("-----BEGIN"));
     assert!(operator.path("new/node.toml").exists());
+
+    let again = "join hill.invitation --no-start --dir new";
+    assert!(operator.fail(again).contains("silent"));
+    operator.run(&format!("{again} --old-machine-is-stopped"));
+    operator.run(again);
+
+    operator.run(&format!("{invite} --replace"));
+    assert!(operator.fail(again).contains("silent"));
+    operator.run("admin revoke-certificate silent");
+    operator.run(again);
 }
 
 #[tokio::test]

@@ -1,5 +1,8 @@
 //! The calls by which an administrator changes the members.
 
+use std::collections::BTreeSet;
+
+use net::Identity;
 use tokio::time::Instant;
 
 use super::{DirectoryClient, GIVE_UP, out_of_turn};
@@ -150,6 +153,18 @@ impl DirectoryClient {
 
     pub async fn revoke_certificate(&self, serial: u64) -> Result<(), DirectoryError> {
         self.administer(Command::RevokeCertificate(serial)).await
+    }
+
+    /// Ends the keys that a lab's node had before `key`. Labs of 0.4.0 go by the `known` ones alone.
+    pub async fn revoke_keys_before(
+        &self,
+        key: &Identity,
+        known: &BTreeSet<u64>,
+        level: u16,
+    ) -> Result<(), DirectoryError> {
+        let all = Revocation::of_keys_before(key).filter(|_| level >= net::Level::THIRD);
+        let known = known.iter().copied().map(Revocation::Certificate);
+        self.record_revocations(all.into_iter().chain(known).collect()).await
     }
 
     /// Revokes every certificate of this name whose generation is `below` this one, and `serials`.

@@ -55,6 +55,15 @@ impl DirectoryClient {
         self.ask_preferred(&Request::Keepers(leaving)).await.map(drop)
     }
 
+    /// For a lab: the gateways that may lack a revocation so far, such as that of the caller's earlier
+    /// keys. It needs level 17. The replicas may never have heard of those that are `named`.
+    pub async fn gateways_lacking_revocations(
+        &self,
+        named: Awaited,
+    ) -> Result<Awaited, DirectoryError> {
+        self.ask_of_keepers(KeeperCall::GatewaysLacking(named)).await
+    }
+
     /// The latest signed notices of removals, for an administrator to hand on.
     pub async fn notices(&self) -> Result<Vec<Vec<u8>>, DirectoryError> {
         match self.call(Request::Notices).await? {

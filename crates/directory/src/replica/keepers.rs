@@ -5,7 +5,7 @@ mod heard;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use net::{Identity, Role, Signed};
+use net::{Identity, Level, Role, Signed};
 use tokio::time::timeout_at;
 
 use self::heard::Heard;
@@ -37,6 +37,10 @@ impl Core {
         call: KeeperCall,
     ) -> Result<Awaited, DirectoryError> {
         let is_a_keepers = match &call {
+            KeeperCall::GatewaysLacking(_) => {
+                self.revoke_keys_before(caller).await?;
+                return self.ask_leader_of_keepers(call).await;
+            }
             KeeperCall::Word(_) => true,
             KeeperCall::Leaving(keeper) => *keeper == caller.clone().into(),
             KeeperCall::WhoHasSaved(_)
@@ -50,6 +54,26 @@ impl Core {
         if !is_a_keepers {
             self.catch_up().await?;
         }
+        self.ask_leader_of_keepers(call).await
+    }
+
+    /// The registrar has done so, but a restore may have undone it. The key itself is proof enough.
+    async fn revoke_keys_before(self: &Arc<Core>, key: &Identity) -> Result<(), DirectoryError> {
+        self.catch_up().await?;
+        if key.role != Role::Lab || self.machine.read().state.level() < Level::THIRD {
+            let act = "follow a handover, which takes a lab and level 17";
+            return Err(DirectoryError::Forbidden(act.into()));
+        }
+        match Revocation::of_keys_before(key).filter(|it| !self.machine.read().state.holds(it)) {
+            Some(lost) => self.write(Command::RevokeAgain(vec![lost])).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    async fn ask_leader_of_keepers(
+        self: &Arc<Core>,
+        call: KeeperCall,
+    ) -> Result<Awaited, DirectoryError> {
         match self.ask_leader(Lane::Control, PeerRequest::Keepers(call)).await? {
             PeerReply::Awaited(names) => Ok(names),
             _ => Err(DirectoryError::unavailable("the leader's reply does not match the request")),
@@ -73,6 +97,11 @@ impl Core {
             KeeperCall::SilentGateways(cursor, so_long) => {
                 let heard = self.keepers.heard().clone();
                 return Ok(heard.silent_gateways(cursor.revision, so_long, &self.machine.read()));
+            }
+            KeeperCall::GatewaysLacking(named) => {
+                let heard = self.keepers.heard().clone();
+                self.catch_up().await?;
+                return Ok(heard.gateways_lacking(named, &self.machine.read()));
             }
             KeeperCall::WhoIsUnseated(names) => {
                 return Ok(self.machine.read().state.panels().unseated_among(names));

@@ -21,6 +21,14 @@ impl State {
         self.revocations.panels()
     }
 
+    pub(crate) fn ever_seated(&self) -> impl Iterator<Item = &Keeper> {
+        self.revocations.all_panels().flat_map(|(_, panels)| panels).flatten()
+    }
+
+    pub(crate) fn has_revoked_name(&self, name: &str) -> bool {
+        self.revocations.generation_for(name) > 0
+    }
+
     /// Two keys that have had a seat each in one panel are two nodes, whatever their names.
     pub(crate) fn have_sat_together(&self, one: &Keeper, other: &Keeper) -> bool {
         let mut ever = self.revocations.all_panels().flat_map(|(_, panels)| panels);

@@ -63,6 +63,9 @@ impl State {
     /// Whether [`State::shut_out`] covers it.
     pub fn has_revoked(&self, node: &Identity) -> bool {
         self.has_revoked_key(&node.name, node.serial, node.generation)
+            || node
+                .full_name()
+                .is_some_and(|it| node.generation < self.revocations.generation_for(&it))
             || node.lab_id().is_some_and(|id| self.holds(&Revocation::Lab(id)))
     }
 
@@ -122,7 +125,7 @@ impl State {
         self.note_members();
     }
 
-    pub(super) fn holds(&self, revocation: &Revocation) -> bool {
+    pub(crate) fn holds(&self, revocation: &Revocation) -> bool {
         self.revocations.contains(revocation)
     }
 

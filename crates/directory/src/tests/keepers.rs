@@ -321,6 +321,34 @@ async fn namesakes_with_new_certificates_keep_a_seat_each() {
 }
 
 #[tokio::test]
+async fn a_handover_waits_for_every_gateway_that_is_not_revoked_and_renews_its_revocation() {
+    let mut mesh = Mesh::start(5, Duration::ZERO).await;
+    let (old, gone) = (lab_identity(0), mesh.keepers[4].endpoint.identity().serial);
+    let new = mesh.cluster.client(&Identity { serial: 7, generation: 1, ..old.clone() });
+    let awaits = async |names: &[&str]| {
+        eventually_ok(async || {
+            let lacking = new.gateways_lacking_revocations(["keeper-1".into()].into()).await;
+            lacking.is_ok_and(|lacking| lacking.iter().eq(names))
+        })
+        .await
+    };
+    mesh.stop_keepers(2).await;
+    for Keeper { endpoint, .. } in &mesh.keepers[2..] {
+        let directory = DirectoryClient::new(endpoint.clone(), mesh.cluster.addresses.clone());
+        persist(|| directory.announce_leave(endpoint)).await;
+    }
+    awaits(&["keeper-2", "keeper-4"]).await;
+    assert!(mesh.keepers[0].endpoint.has_shut_out(&old));
+    persist(|| mesh.admin.give_up_silent_keepers()).await;
+    restart_all(&mut mesh.cluster, None).await;
+    persist(|| mesh.admin.revoke_certificate(gone)).await;
+    awaits(&["keeper-2"]).await;
+    mesh.start_keeper(2);
+    awaits(&[]).await;
+    assert!(mesh.keepers[2].endpoint.has_shut_out(&old));
+}
+
+#[tokio::test]
 async fn a_gateway_confirms_no_removal_for_its_namesake() {
     let mut mesh = Mesh::start(3, Duration::ZERO).await;
     mesh.certify(Role::Gateway, "keeper-0");

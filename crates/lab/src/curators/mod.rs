@@ -10,6 +10,7 @@ mod doubts;
 mod dropped_commands;
 mod error;
 mod given_context;
+mod handover;
 mod known_files;
 mod parse;
 mod peptide_rows;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 use api::Problem;
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use axum::routing::{delete, get, post, put};
 use axum::{Extension, Router};
 
@@ -58,6 +60,8 @@ pub fn router(
         .route("/v1/searches", get(searches::list))
         .route("/v1/searches/names", get(searches::names))
         .route("/v1/uploads/{name}", get(deposits::progress))
+        .route_layer(from_fn_with_state(api.clone(), handover::hold_changes))
+        .route("/v1/old-machines", delete(handover::take_as_stopped))
         .route("/v1/policy", get(policy::show).patch(policy::change).layer(Extension(is_revoked)))
         .route("/v1/policy/version", get(policy::version))
         .route("/v1/policy/losses", delete(policy::accept_loss))

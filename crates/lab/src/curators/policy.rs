@@ -89,19 +89,17 @@ pub async fn change(
     };
     let unrecorded = !is_recorded || unlisted.is_none();
     let addresses = unreached.into_iter().map(|peer| api.driver.peers()[peer].address.clone());
-    let untold = Vec::from_iter(addresses.chain(unlisted.into_iter().flatten()));
+    let handover = api.driver.storage().old_machines.open_handover();
+    let replaced = handover.map(|_| "the machine that this one replaces".to_owned());
+    let untold = Vec::from_iter(addresses.chain(unlisted.into_iter().flatten()).chain(replaced));
     let status = if untold.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
     Ok((status, Json(LabPolicy { unrecorded, ..describe(&api, untold) })))
 }
 
 /// The lab's nodes that this one's `peers` leave out, or nothing if the directory does not say.
-/// A peer that has never answered has no name here, so it is among them if any other is.
 async fn unlisted_nodes(api: &CuratorApi) -> Option<Vec<String>> {
     let asking = tokio::time::timeout(WAIT_FOR_DIRECTORY, api.directory.other_nodes());
-    let mut others = asking.await.ok()?.ok()?;
-    let named = api.driver.query(|machine| machine.peer_names());
-    others.retain(|name| !named.contains(name));
-    Some(if others.len() + named.len() > api.driver.peers().len() { others } else { Vec::new() })
+    Some(super::handover::beyond_peers(api, asking.await.ok()?.ok()?))
 }
 
 /// `DELETE /v1/policy/losses`.

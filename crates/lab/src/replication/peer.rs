@@ -74,6 +74,9 @@ impl Peer {
         &self,
         question: Message,
     ) -> Result<(PeerLink, Message), LinkError> {
+        if self.storage.old_machines.open_handover().is_some() {
+            return Err(LinkError::connection("this node's handover is not over"));
+        }
         let idle = self.idle.lock().pop();
         if let Some(mut link) = idle {
             match link.request(question.clone()).await {

@@ -5,6 +5,7 @@ pub mod disk_space;
 pub mod disk_watch;
 pub mod encrypted_names;
 pub mod ledger_file;
+pub mod old_machines;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
@@ -40,6 +41,7 @@ pub struct Storage {
     pub ledger_file: LedgerFile,
     pub policy_file: PolicyFile,
     pub read_alike: read_alike::ReadAlike,
+    pub old_machines: old_machines::OldMachines,
     pub watch: DiskWatch,
     pub writes: write_watch::WriteWatch,
     pub space: Arc<SpaceWatch>,
@@ -91,6 +93,7 @@ impl Storage {
             ledger_file,
             policy_file,
             read_alike: read_alike::ReadAlike::open(data_dir),
+            old_machines: old_machines::OldMachines::open(data_dir, endpoint.config()),
             watch: DiskWatch::default(),
             writes: Default::default(),
             space: Arc::default(),

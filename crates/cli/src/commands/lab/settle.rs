@@ -1,4 +1,4 @@
-//! `spectramesh lab settle`: what only a curator can decide after a restore.
+//! `spectramesh lab settle`: what only a curator can decide after a restore or a move.
 
 use std::process::ExitCode;
 
@@ -7,10 +7,10 @@ use crate::depositor::LabChoice;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number that is in dispute.
-    #[arg(required_unless_present_any = ["accept_loss", "adopt"])]
+    #[arg(required_unless_present_any = ["accept_loss", "adopt", "old_machine_is_stopped"], requires = "keep")]
     deposit: Option<u32>,
     /// The whole digest of the file that keeps the number, as its receipt has it.
-    #[arg(long, value_name = "DIGEST", value_parser = digest, required_unless_present_any = ["accept_loss", "adopt"])]
+    #[arg(long, value_name = "DIGEST", value_parser = digest, requires = "deposit")]
     keep: Option<String>,
     /// Go on without the deposits and withdrawals that the lab has lost in a restore.
     #[arg(long, conflicts_with_all = ["deposit", "keep"])]
@@ -18,6 +18,10 @@ pub struct Arguments {
     /// Give numbers to the files that `lab deposits` lists as set aside.
     #[arg(long, conflicts_with_all = ["deposit", "keep"])]
     adopt: bool,
+    /// The machine that this node replaces, and any that was taken out of its `peers`, is stopped for
+    /// good. The lab then confirms changes without waiting until they are shut out.
+    #[arg(long, conflicts_with_all = ["deposit", "keep", "accept_loss", "adopt"])]
+    old_machine_is_stopped: bool,
     #[command(flatten)]
     lab: LabChoice,
 }
@@ -28,8 +32,16 @@ fn digest(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { deposit, keep, accept_loss, adopt, lab } = arguments;
+    let Arguments { deposit, keep, accept_loss, adopt, old_machine_is_stopped, lab } = arguments;
     let (runtime, lab) = lab.connect()?;
+    if old_machine_is_stopped {
+        let api::StoppedMachines { lab, nodes } = runtime.block_on(lab.forget_old_machines())?;
+        match nodes.join(", ") {
+            none if none.is_empty() => println!("This node of {lab} waits for no old machine."),
+            nodes => println!("{lab} goes on without the old machine of {nodes}. Keep it stopped."),
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
     let Some((deposit, keep)) = deposit.zip(keep) else {
         // The order comes first, so that no new deposit gets ahead of the files.
         let mut adoption = adopt.then(|| runtime.block_on(lab.adopt()));

@@ -1,6 +1,6 @@
 //! What the leader has heard from the keepers: who speaks for which seat, and who should have one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::keepers::{Awaited, Keeper, Panel, Panels, Standing, TIME_TO_LEAVE, Word};
@@ -153,6 +153,22 @@ impl Heard {
         let heard = self.voices.iter().filter(may_still_run).map(|(keeper, _)| keeper.clone());
         let known = self.panels(now).all.into_iter().flatten().chain(heard);
         known.filter(is_silent).map(|it| it.name).collect()
+    }
+
+    /// Every gateway counts until it is revoked or has a successor, since silence may have cost it its
+    /// seat. So does each of the `named` that has never been heard, unless its name is revoked.
+    pub fn gateways_lacking(&self, mut named: Awaited, now: &Applied) -> Awaited {
+        let known = BTreeSet::from_iter(now.state.ever_seated().chain(self.voices.keys()));
+        named.retain(|name| {
+            known.iter().all(|it| it.name != *name) && !now.state.has_revoked_name(name)
+        });
+        let is_lacking = |keeper: &&Keeper| {
+            let last = self.last_heard(keeper);
+            keeper.is_gateway
+                && self.saving(keeper, now.state.revision(), now) == Standing::Awaited
+                && self.successors(keeper, now).all(|(_, next)| Some(next.last) < last)
+        };
+        known.into_iter().filter(is_lacking).map(|it| it.name.clone()).chain(named).collect()
     }
 
     pub fn awaited_to_save(&self, revision: u64, now: &Applied) -> Awaited {

@@ -1,0 +1,89 @@
+//! Machines that may still answer for the lab, although they no longer hear of its changes: the one
+//! that this node [replaces](directory::Handover), and those that were taken out of its `peers`.
+//!
+//! During a handover, the node takes no change from a curator and has no link with a peer. So no
+//! other node can count it as a second copy, and the old machine's answers stay fresh.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use directory::keepers::Awaited;
+use directory::{DirectoryClient, Handover, describe_handover};
+use net::{Identity, NetConfig};
+use parking_lot::Mutex;
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+pub struct OldMachines {
+    handover: Handover,
+    /// Empty once the handover is over. It never opens again while the node runs.
+    awaited: Mutex<Option<Awaited>>,
+    /// The nodes that have dialled this one, by name. Each counts on it to pass changes on.
+    callers: Mutex<BTreeMap<String, Identity>>,
+    callers_file: PathBuf,
+    saving: Mutex<()>,
+}
+
+impl OldMachines {
+    /// Blocks.
+    pub fn open(data_dir: &Path, files: &NetConfig) -> OldMachines {
+        let (handover, callers_file) = (Handover::of_key(files), data_dir.join("peers.json"));
+        let saved = std::fs::read(&callers_file).unwrap_or_default();
+        let callers = Mutex::new(serde_json::from_slice(&saved).unwrap_or_default());
+        let awaited = Mutex::new(handover.unconfirmed());
+        OldMachines { handover, awaited, callers, callers_file, saving: Mutex::default() }
+    }
+
+    /// In words, while it is open.
+    pub fn open_handover(&self) -> Option<String> {
+        self.awaited.lock().as_ref().map(describe_handover)
+    }
+
+    /// Returns once the handover is over.
+    pub async fn see_handover_through(&self, directory: &DirectoryClient) {
+        while self.awaited.lock().is_some() {
+            let awaited = self.handover.review(directory).await;
+            let is_open = awaited.is_some();
+            {
+                // The operator may have ended it meanwhile.
+                let mut known = self.awaited.lock();
+                *known = known.take().and(awaited);
+            }
+            match is_open {
+                true => tokio::time::sleep(REVIEW_EVERY).await,
+                false => tracing::info!("the handover from the node's old machine is over"),
+            }
+        }
+    }
+
+    /// Blocks. Says whether it was open.
+    pub fn end_handover(&self) -> std::io::Result<bool> {
+        self.handover.end()?;
+        Ok(self.awaited.lock().take().is_some())
+    }
+
+    pub fn callers(&self) -> BTreeMap<String, Identity> {
+        self.callers.lock().clone()
+    }
+
+    /// Says whether it is news, which is then to be [saved](Self::save_callers).
+    pub fn note_caller(&self, node: &Identity) -> bool {
+        self.callers.lock().insert(node.name.clone(), node.clone()).as_ref() != Some(node)
+    }
+
+    /// Blocks.
+    pub fn forget_callers(&self, names: &[String]) {
+        self.callers.lock().retain(|name, _| !names.contains(name));
+        self.save_callers();
+    }
+
+    /// Blocks.
+    pub fn save_callers(&self) {
+        let _alone = self.saving.lock();
+        let text = serde_json::to_string(&self.callers()).expect("they are plain data");
+        if let Err(error) = net::replace_file(&self.callers_file, &text, 0o644) {
+            tracing::warn!(%error, "cannot note which nodes count on this one");
+        }
+    }
+}
