@@ -21,8 +21,8 @@ jobs:
       image: rust:1.95-bookworm
       # The probes make namespaces, firewall rules and a small file system.
       options: --privileged
-    # On these four cores, only four probes run at once.
-    timeout-minutes: 180
+    # These four cores get the jobs that take a quarter of an hour on 32. Those that need real spectra are left out, and the run says so.
+    timeout-minutes: 300
     steps:
       - uses: actions/checkout@v4
       - run: rustup toolchain install --profile minimal --component clippy,rustfmt "$RUSTUP_TOOLCHAIN"
@@ -32,10 +32,10 @@ jobs:
       - if: failure()
         uses: actions/upload-artifact@v4
         with:
-          name: probes
+          name: logs
           path: target/probes/
       # This check needs the advisory database, so it is not in `.ci/run`.
-      - run: target/tools/bin/cargo-deny check advisories
+      - run: bash .ci/deny advisories
       # `.ci/run` has built only for this machine's C library.
       - if: startsWith(github.ref, 'refs/tags/v')
         run: scripts/build-wheels

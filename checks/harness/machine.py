@@ -2,18 +2,24 @@
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 
-from .verdict import need, unstaged
+from .verdict import need
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = os.path.abspath(os.environ.get("SPECTRAMESH", ROOT / "target/release/spectramesh"))
 CONTROL = bool(os.environ.get("CONTROL"))
 """Some probes then play their scene without its fault."""
+NO_REAL_DATA = 77
+"""The exit status of a probe that needs them."""
 
 
 def real_data() -> Path:
-    return Path(os.environ.get("SPECTRAMESH_DATA") or unstaged("set SPECTRAMESH_DATA to the folder of real spectra"))
+    if not (folder := os.environ.get("SPECTRAMESH_DATA")):
+        print("set SPECTRAMESH_DATA to the folder of real spectra")
+        sys.exit(NO_REAL_DATA)
+    return Path(folder)
 
 
 def compile_library(library: Path, source: str, *flags: str) -> Path:

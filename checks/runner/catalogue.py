@@ -1,5 +1,6 @@
 """Reads bugs.toml: which probes there are, and what each needs."""
 
+import os
 import re
 import sys
 import tomllib
@@ -10,6 +11,8 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 PROBES = ROOT / "checks/probes"
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+LOGS = Path(os.environ.get("PROBE_LOGS", TARGET / "probes")).resolve()
 FILES = {path.stem: path for path in PROBES.rglob("*.py")}
 
 
@@ -41,10 +44,6 @@ class Probe:
     @property
     def has_control(self) -> bool:
         return bool(re.search(r'"control" (not )?in sys\.argv|\bCONTROL\b', self.path.read_text()))
-
-    @property
-    def needs_real_data(self) -> bool:
-        return "real_data()" in self.path.read_text()
 
     def goes_by(self) -> set[str]:
         return {self.name, *self.bugs, *(bug[0] for bug in self.bugs)}

@@ -1,29 +1,28 @@
-"""The command line: chooses the jobs, and reports on them."""
+"""The command line: chooses the jobs."""
 
 import argparse
-import os
 import random
 import shutil
-import signal
 import sys
-import time
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
-from pathlib import Path
 
-from . import costs, earlier, known_issues
-from .catalogue import PROBES, ROOT, Catalogue, Probe
+from . import costs, earlier, known_issues, report
+from .catalogue import FILES, LOGS, PROBES, ROOT, TARGET, Catalogue, Probe
 from .imports import broken_imports
-from .job import Job, Launcher, Outcome, can_run_apart
-from .schedule import PLACES_PER_SET, Cores, run_all
+from .job import Job
+from .schedule import PLACES_PER_SET
 
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
-LOGS = Path(os.environ.get("PROBE_LOGS", TARGET / "probes")).resolve()
 LAST_RELEASE = "bdb559a3"
 PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 900
 CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: []}
-LINES_SHOWN = 25
+
+
+def share_of(text: str) -> slice:
+    number, count = map(int, text.split("/"))
+    if not 1 <= number <= count:
+        raise ValueError(text)
+    return slice(number - 1, None, count)
 
 
 def parse() -> argparse.Namespace:
@@ -36,6 +35,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--controls", action="store_true", help="run the controls too, which must pass; --ci and --rest leave none out")
     parser.add_argument("--promises", choices=["short", "whole"], help="run the promise check too; the whole one takes new seeds")
     parser.add_argument("--alone", action="store_true", help="give every probe four cores of its own, as those that rest on timing always get")
+    parser.add_argument("--share", type=share_of, default="1/1", metavar="N/M", help="only the Nth of M shares of all that, for one of M machines")
     parser.add_argument("--note-costs", action="store_true", help="write what each probe took to costs.toml")
     parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the known issues and the journal, and follow all imports")
     return parser.parse_args()
@@ -61,7 +61,7 @@ def control_of(job: Job) -> Job:
 
 
 def probe_jobs(chosen: list[tuple[Probe, bool]], is_each_alone: bool) -> Iterator[Job]:
-    known = costs.read()
+    known = costs.read(costs.OF_PROBES)
     commits = {commit for probe, _ in chosen for commit in probe.earlier_commits}
     binaries = earlier.binaries(commits and commits | {LAST_RELEASE}, TARGET / "earlier")
     last = {"SPECTRAMESH_LAST": str(binaries.get(LAST_RELEASE, ""))}
@@ -93,36 +93,13 @@ def check_jobs(extent: str | None) -> Iterator[Job]:
         yield check_job("check-upgrade-mishaps", ["--upgrade-from", release, "--mishaps", "--rate", "30"])
 
 
-def report(outcomes: list[Outcome], seconds: float) -> None:
-    """Failures come last, with the end of what they printed, since CI keeps no files."""
-    shown = [each for each in outcomes if not each.is_acceptable or each.job.bugs == "check"]
-    for each in sorted(shown, key=lambda each: not each.is_acceptable):
-        print(f"\n{each}, in {each.log}:")
-        print(*(f"    {line[:1000]}" for line in each.log.read_text(errors="replace").splitlines()[-LINES_SHOWN:]), sep="\n")
-    print("", *(each for each in outcomes if each.verdict.isupper()), sep="\n")
-    counts = Counter(each.verdict for each in outcomes).most_common()
-    print("; ".join(f"{verdict}: {count}" for verdict, count in counts), f"in {seconds:.0f} s")
-
-
 def main() -> int | str:
     options, catalogue = parse(), Catalogue((PROBES / "bugs.toml").read_text())
     if options.check:
         return "\n".join([*known_issues.disagreements(catalogue.bugs, ROOT), *catalogue.disagreements(), *broken_imports(ROOT / "checks")]) or 0
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    probes = choose(catalogue.probes(), options)
-    # Like the tests on real data, these are left out aloud, unless they were asked for by name.
-    without_data = [probe for probe in probes if probe.needs_real_data and not options.words and not os.environ.get("SPECTRAMESH_DATA")]
-    # Without a network each, probes that share cores could also take each other's ports.
-    is_each_alone = options.alone or not can_run_apart()
-    jobs = [*check_jobs(options.promises), *probe_jobs(runs_of([probe for probe in probes if probe not in without_data], options), is_each_alone)]
-
-    outcomes, began = [], time.monotonic()
-    for outcome in run_all(jobs, Cores(sorted(os.sched_getaffinity(0))), Launcher(LOGS)):
-        print(outcome, flush=True)
-        outcomes.append(outcome)
-    report(outcomes, time.monotonic() - began)
-    for probe in without_data:
-        print(f"*** {probe.name} DID NOT RUN: set SPECTRAMESH_DATA to the folder of real spectra. ***")
+    runs = runs_of(choose(catalogue.probes(), options), options)[options.share]
+    outcomes = report.run([*list(check_jobs(options.promises))[options.share], *probe_jobs(runs, options.alone)])
     if options.note_costs:
-        costs.note(outcomes)
-    return int(not all(each.is_acceptable for each in outcomes))
+        costs.note(costs.OF_PROBES, outcomes, FILES)
+    # A probe that was asked for by name must have its data.
+    return int(not all(each.has_run_well if options.words else each.is_acceptable for each in outcomes))

@@ -6,17 +6,22 @@ import tempfile
 import time
 import unittest
 from argparse import Namespace
+from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
-from checks.runner import known_issues
+from checks.runner import known_issues, rust_tests
 from checks.runner.catalogue import Catalogue
+from checks.runner.ci import summary
 from checks.runner.command import control_of, runs_of
-from checks.runner.job import Job, Launcher, can_run_apart
+from checks.runner.job import Job, Kind, Launcher, Outcome, can_run_apart
+from checks.runner.report import excerpt
+from checks.runner.schedule import PLACES_PER_SET as SET
 from checks.runner.schedule import Cores, run_all
 
 
-def job(name, code, *, places=1, limit=60, is_open=False):
-    return Job(name, "", [sys.executable, "-c", code], 1, places, limit, is_open)
+def job(name, code="", *, places=1, seconds=1, limit=60, is_open=False, **more):
+    return Job(name, "", [sys.executable, "-B", "-c", code], seconds, places, limit, is_open, **more)
 
 
 def outcomes(*jobs):
@@ -36,6 +41,31 @@ class Verdicts(unittest.TestCase):
         found = outcomes(sound, blind, control_of(sound), control_of(blind))
         self.assertEqual([name for name, each in found.items() if not each.is_acceptable], ["blind+control"])
 
+    def test_a_build_or_a_test_passes_only_with_status_0(self):
+        kinds, statuses = (Kind.BACKGROUND, Kind.TEST), (0, 1, 2, 77, 101)
+        found = outcomes(*(job(f"{kind.name}-{status}", f"exit({status})", kind=kind) for kind in kinds for status in statuses))
+        self.assertEqual({name for name, each in found.items() if each.is_acceptable}, {"BACKGROUND-0", "TEST-0"})
+
+    def test_a_probe_is_left_out_only_if_there_are_no_real_data(self):
+        code = "from checks.harness.machine import real_data; real_data(); exit(1)"
+        found = outcomes(*(job(name, code, environment={"SPECTRAMESH_DATA": folder}) for name, folder in (("without", ""), ("with", "/"))))
+        self.assertEqual({name: each.verdict for name, each in found.items()}, {"without": "LACKS REAL DATA", "with": "FAILS"})
+
+    def test_a_job_waits_for_those_that_it_needs_and_fails_without_them(self):
+        with tempfile.TemporaryDirectory() as scratch:
+            builds = job("build", f"import time; time.sleep(1); open('{scratch}/built', 'w')", further_jobs=lambda _: [job("found")])
+            broken = job("broken", "exit(1)", further_jobs=lambda _: [job("never")])
+            found = outcomes(job("test", f"open('{scratch}/built')", after=("build",)), job("orphan", after=("broken",)), builds, broken)
+        verdicts = {"build": "passes", "found": "passes", "test": "passes", "broken": "FAILS", "orphan": "NOT RUN"}
+        self.assertEqual({name: each.verdict for name, each in found.items()}, verdicts)
+        self.assertFalse(found["orphan"].is_acceptable)
+
+    def test_the_output_of_a_failure_outlasts_the_next_run(self):
+        with tempfile.TemporaryDirectory() as logs:
+            for code in ("exit('the cause')", "print('all is well')"):
+                Launcher(Path(logs)).run(job("it", code), sorted(os.sched_getaffinity(0)))
+            self.assertEqual([file.read_text() for file in Path(logs).glob("failed/*/it.log")], ["the cause\n"])
+
     def test_a_probe_that_hangs_is_ended_and_fails(self):
         self.assertEqual(outcomes(job("hangs", "import time; time.sleep(60)", limit=0.5, is_open=True))["hangs"].verdict, "GAVE NO VERDICT")
 
@@ -50,20 +80,65 @@ class Verdicts(unittest.TestCase):
 
 
 class Sharing(unittest.TestCase):
+    def setUp(self):
+        self.enterContext(patch("checks.runner.schedule.can_run_apart", lambda: True))
+
+    def admit(self, cores, *jobs, now=0):
+        return {each.name: set(seats) for each, seats in cores.admit(list(jobs), now)}
+
     def test_a_job_that_takes_a_whole_set_shares_it_with_nobody(self):
+        cores, light, wide = Cores(list(range(12))), job("light"), job("wide", places=2 * SET)
+        seats = self.admit(cores, light, job("alone", places=SET))
+        self.assertFalse(seats["light"] & seats["alone"])
+        self.assertFalse(self.admit(cores, wide))
+        cores.release(light)
+        self.assertEqual(self.admit(cores, wide), {"wide": set(range(12)) - seats["alone"]})
+        self.assertFalse(self.admit(cores, light, job("build", places=8 * SET, kind=Kind.BACKGROUND)))
+
+    def test_builds_share_cores_but_never_those_of_a_test_that_has_them_alone(self):
         cores = Cores(list(range(12)))
-        light, alone = cores.take(1), cores.take(4)
-        self.assertFalse(set(cores.of(light)) & set(cores.of(alone)))
-        self.assertIsNone(cores.take(8))
-        cores.give_back(light)
-        self.assertFalse(set(cores.of(cores.take(8))) & set(cores.of(alone)))
-        self.assertIsNone(cores.take(1))
+        builds = job("wide", places=2 * SET, kind=Kind.BACKGROUND), job("narrow", places=SET, kind=Kind.BACKGROUND)
+        seats = self.admit(cores, job("test", places=SET), job("light"), *builds)
+        self.assertLess(seats["narrow"], seats["wide"])
+        self.assertLess(seats["light"], seats["wide"])
+        self.assertEqual(seats["test"], set(range(12)) - seats["wide"])
+        self.assertEqual(self.admit(cores, job("widest", places=8 * SET, kind=Kind.BACKGROUND)), {"widest": seats["wide"]})
+
+    def test_light_jobs_do_not_keep_a_wide_one_waiting(self):
+        cores = Cores(list(range(4)))
+        self.admit(cores, job("running", seconds=20))
+        self.assertEqual(self.admit(cores, job("wide", places=SET), job("long", seconds=30), job("short", seconds=5), now=10).keys(), {"short"})
 
     def test_a_small_machine_gives_a_wide_job_all_that_it_has(self):
         for count in (1, 2, 4, 7):
             cores = Cores(list(range(count)))
-            self.assertEqual(cores.of(cores.take(8)), list(range(min(count, 4))))
-            self.assertIsNone(cores.take(1))
+            self.assertEqual(self.admit(cores, job("wide", places=2 * SET), job("light")), {"wide": set(range(min(count, 4)))})
+
+    def test_tests_without_a_network_of_their_own_do_not_share(self):
+        with patch("checks.runner.schedule.can_run_apart", lambda: False):
+            self.assertEqual(len(self.admit(Cores(list(range(8))), job("one"), job("two"), job("three"))), 2)
+
+
+class RustTests(unittest.TestCase):
+    def listing(self, **programs):
+        lines = {name: "".join(f"{test}: test\n" for test in tests) for name, tests in programs.items()}
+        return "".join(f"     Running tests/{name}.rs (target/debug/deps/{name}-0a1b)\n{tests}\n2 tests, 0 benchmarks\n" for name, tests in lines.items())
+
+    def test_every_name_is_in_exactly_one_job(self):
+        groups = rust_tests.groups(self.listing(custody=["a::b", "c"], empty=[], net=["d", "e"], index=["e", "f"]))
+        self.assertEqual(groups, {"custody::a::b": ["a::b"], "custody::c": ["c"], "net": ["d", "e"], "index": ["f"]})
+
+    def test_a_list_that_is_not_understood_drops_no_test(self):
+        for listing in ("", self.listing(net=["a"]) + "b: test\n", self.listing(net=["a", "b c"])):
+            self.assertRaises(ValueError, rust_tests.groups, listing)
+
+    def test_the_report_has_each_failure_and_the_sums(self):
+        failed = "failures:\n\n---- it stdout ----\nthe cause\n\nfailures:\n    it\n\ntest result: FAILED. 2 passed; 1 failed; 0 ignored;\n"
+        with tempfile.NamedTemporaryFile("w") as log:
+            print(failed + "test result: ok. 1 passed; 0 failed; 0 ignored;\n" * 200, file=log, flush=True)
+            outcome = Outcome(replace(job("it", kind=Kind.TEST), label="rust"), "FAILS", log=Path(log.name))
+            self.assertIn("the cause", excerpt(outcome))
+            self.assertIn("test result: FAILED. 202 passed; 1 failed; 0 ignored", "\n".join(summary([outcome])))
 
 
 class Choosing(unittest.TestCase):
