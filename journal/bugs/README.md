@@ -25,7 +25,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
-| K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | X47 | [A replacement stays synthetic although its SDRF file says `not synthetic`](X47-replacement-stays-synthetic-against-its-sheet.md) |
@@ -43,13 +42,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
-| U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
-| U91 | [A merged MGF and its runs are not always told apart, or known as one](U91-runs-of-a-merged-file-count-as-one.md) |
-| U96 | [A withdrawn wrong reading comes back once it has been corrected](U96-corrected-reading-comes-back.md) |
-| U97 | [A much stricter table doubles a live run](U97-stricter-table-doubles-a-run.md) |
-| U115 | [A stretch of a large live run is saved again unasked](U115-stretch-of-a-large-run-is-doubled.md) |
-| U116 | [Two commands that send one run at once, with different tables, double it](U116-two-tables-at-once-double-a-run.md) |
-| K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14 | [Tests were eased after they failed, and some things were never checked](T1-tests-were-eased.md) |
@@ -131,6 +123,14 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | U14 | [A gateway that is cut off rejects a good token](U14-cut-off-gateway-rejects-a-good-token.md) |
 | W5, W7, W8, W9 | [The page loses a result to a dropped file, and fails with no help](W5-page-fails-with-no-help.md) |
 | U40 | [Another flag publishes the very file that was withdrawn](U40-flag-revives-a-withdrawn-file.md) |
+| K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
+| U41 | [The same command revives a withdrawn run once its table has grown](U41-grown-table-revives-a-withdrawn-run.md) |
+| U91 | [A merged MGF and its runs are not always told apart, or known as one](U91-runs-of-a-merged-file-count-as-one.md) |
+| U96 | [A withdrawn wrong reading comes back once it has been corrected](U96-corrected-reading-comes-back.md) |
+| U97 | [A much stricter table doubles a live run](U97-stricter-table-doubles-a-run.md) |
+| U115 | [A stretch of a large live run is saved again unasked](U115-stretch-of-a-large-run-is-doubled.md) |
+| U116 | [Two commands that send one run at once, with different tables, double it](U116-two-tables-at-once-double-a-run.md) |
+| K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | U95 | [A failed deposit was doubled if it was repeated with a grown table](U95-failed-deposit-is-doubled-by-a-grown-table.md) |
 | U110 | [After one run of a merged file was corrected, the next was told to replace it](U110-corrected-run-takes-its-neighbour.md) |
 | U111 | [A weak run of a merged file was told to replace another](U111-weak-run-is-taken-for-its-neighbour.md) |

@@ -1,19 +1,17 @@
 # U116: Two commands that send one run at once, with different tables, double it
 
-An independent tester of the fix of [U95](U95-failed-deposit-is-doubled-by-a-grown-table.md) found it. It is older than that fix.
+## How it showed
 
-## How it shows
-
-Two commands send one run to one node at once, with tables of 30 and 31 rows. In 7 of 10 tries both got receipts, and both were searched.
+Two commands sent one run to one node at once, with tables of 30 and 31 rows. In 7 of 10 tries both were saved.
 
 ## Cause
 
-By reading: the list of deposits to compare is taken before staging, and only `only_new` waits for earlier uploads (`lab/curators/saving.rs`).
+Each was compared with the deposits before the other was staged.
 
-## Why it is open
+## Fix
 
-No fix has been tried. An upload with an origin could wait for earlier ones of that origin.
+A node compares one command's upload at a time, also with the files that have no number yet. See [spectrum hashes](../spectrum-hashes.md).
 
 ## Tests
 
-The probe `two_tables_at_once_double_a_run` is expected to fail, and its control to pass.
+`of_copies_that_come_at_once_one_is_saved`, and the probe `two_tables_at_once_double_a_run`.

@@ -1,20 +1,17 @@
 # U97: A much stricter table doubles a live run
 
-An independent tester of the fix of [U41](U41-grown-table-revives-a-withdrawn-run.md) found it. It is a gap in that fix.
+## How it showed
 
-## How it shows
-
-A run with 40 matches is live. A table with 15 of them is saved with no question, although each entry is a duplicate.
+A run with 40 matches was live. A table with 15 of them was saved with no question.
 
 ## Cause
 
-The lab measures only which share of the deposit the upload has (`lab/curators/whole_copies.rs`).
+The lab measured which share of the deposit's peptides the upload had. Measuring it by the smaller of the two caused [U111](U111-weak-run-is-taken-for-its-neighbour.md).
 
-## What failed
+## Fix
 
-We had the lab ask if half of the peptides of the smaller of the two were in the other. A weak run of a merged file was then told to replace another, which erases it ([U111](U111-weak-run-is-taken-for-its-neighbour.md)). So we undid that.
-It also missed a stretch of a large run ([U115](U115-stretch-of-a-large-run-is-doubled.md)). A fix should require a shared spectrum among the upload's own entries. That has not been tried.
+One shared scan raises the question, by [spectrum hashes](../spectrum-hashes.md).
 
 ## Tests
 
-The probe `stricter_table_doubles_a_run` is expected to fail, and its control to pass.
+`the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is_not`, and the probe `stricter_table_doubles_a_run`.

@@ -9,8 +9,8 @@ from checks.probes.kits.table_kit import is_saved
 
 with staged("--labs", 1) as mesh:
     def passes(start):
-        first = [(scan, peptide_number(scan)) for scan in range(1, 21)]
-        second = [(scan, "WWWW" + peptide_number(100 + scan)) for scan in range(start, start + 20)]
+        first = [(scan, peptide_number(1000 * start + scan)) for scan in range(1, 21)]
+        second = [(scan, "WWWW" + peptide_number(1000 * start + 100 + scan)) for scan in range(start, start + 20)]
         run = "".join(mgf(it, SCANS=scan) for scan, it in first[:-3] + second)
         rows = [(scan, it, spectrum_of(it)["precursor_mz"], 0) for scan, it in first + second]
         return is_saved(mesh, run, [("scan", "peptide", "precursor_mz", "q-value"), *rows], "--skip-invalid")

@@ -14,5 +14,5 @@ with staged("--labs", 1) as mesh:
         faulty = (6, "WW" + peptide_number(6), 0)
         return is_saved(mesh, run_of([*peptides, peptide_number(5)]), [("scan", "peptide", "q-value"), *rows, faulty], "--skip-invalid")
 
-    need("control: one unknown mass is accepted", passes("AAAAA"))
+    need("control: one unknown mass is accepted", passes("VVVVV"))
     sys.exit(not passes("AWGFS"))

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.nodes import until_healthy
 from checks.harness.scene import staged
-from checks.harness.spectra import entry
+from checks.harness.spectra import entry, random_peaks
 from checks.harness.users import at_node
 from checks.harness.verdict import need
 
@@ -20,7 +20,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh, ThreadPoolExecutor(1) as 
         return at_node(mesh, *request, **options)
 
     for number in range(300):
-        deposit = "/v1/deposits?name=run.mgf", entry("PEPTIDEWWK", 650.8141 + number / 10000)
+        deposit = "/v1/deposits?name=run.mgf", entry("PEPTIDEWWK", peaks=random_peaks(random.Random(number), 4))
         status, receipt = at_node(mesh, one, *deposit)
         need("the lab takes a deposit", status in (200, 201))
         lead = rng.uniform(-0.006, 0.006)

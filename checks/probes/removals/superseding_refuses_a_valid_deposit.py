@@ -1,7 +1,7 @@
 """LIV-3: with one node down, "A lab of three also goes on taking deposits." In a lab that never ran an earlier release, one node of three
 is down. A curator deposits a library with a modification given by its mass, withdraws it, and deposits it with the modification's name.
 That is refused for good, also once the node is back. With CONTROL=1 no node is down.
-The very file needs `--replace` since U41. So the curator adds a blank line, which changes no byte of what the command sends, and gives no further flag.
+Withdrawn scans need a flag, so the curator gives `--revive`, and adds a blank line, which changes no byte of what the command sends.
 A second library comes back unchanged, by its number."""
 import os, sys
 
@@ -25,7 +25,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     until_healthy(*nodes)
     need("they are withdrawn", all(mesh.at_lab(0, f"/v1/deposits/{number}", method="DELETE")[0] == 200 for number in (1, 2)))
     file.write_text(text + "\n")
-    changed = deposit(file, "Crotonaldehyde@K")
+    changed = deposit(file, "Crotonaldehyde@K", "--revive", 1)
     # Only the very same bytes get that receipt again, so this shows that the blank line has changed none.
     file.write_text(text)
     again = deposit(file, "Crotonaldehyde@K")

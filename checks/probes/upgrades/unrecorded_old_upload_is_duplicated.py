@@ -47,4 +47,4 @@ with tempfile.TemporaryDirectory() as scratch:
         need("the file is deposited", copies())
         print(deposit().stderr, "the file is now deposits", found := copies())
         print(deposit("--replace").stdout, "and after --replace", replaced := copies())
-sys.exit((found, replaced) != ([1], [2]))
+sys.exit((found, replaced) != ([1], [1]))

@@ -118,8 +118,8 @@ pub const SEEN: &str = "spectramesh-seen";
 pub const UPLOAD: &str = "spectramesh-upload";
 /// The header that has the BLAKE3 hash of the run or library that was converted into the upload.
 pub const CONVERTED_FROM: &str = "spectramesh-converted-from";
-/// The header that has the start of a run by its instrument's clock, in seconds since 1970.
-pub const MEASURED_AT: &str = "spectramesh-measured-at";
+/// The most spectrum hashes that may come before an upload.
+pub const MAX_MARKS: u32 = 1 << 24;
 
 /// The directory and the lab agree again on which file has this number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -188,6 +188,9 @@ pub struct DepositList {
     /// The digests of withdrawn files that are not among the deposits, as after a restore.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn_files: Vec<String>,
+    /// The lab refuses the scans of its withdrawn deposits. One of 0.4.0 does not.
+    #[serde(default)]
+    pub knows_withdrawn_scans: bool,
     /// It changes whenever the directory restarts, and so may have been restored from a backup.
     #[serde(default)]
     pub era: String,

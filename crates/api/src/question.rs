@@ -12,7 +12,10 @@ use utoipa::ToSchema;
 pub struct Question {
     /// The deposits that were made of these files, or have some of their spectra.
     pub same: Vec<DepositName>,
-    /// The deposits of 0.2.0 or earlier that the lab cannot tell from these files.
+    /// Likewise, those that were withdrawn or retired.
+    #[serde(default)]
+    pub withdrawn: Vec<DepositName>,
+    /// The deposits whose spectra are gone, and that the lab cannot tell from these files.
     pub possible: Vec<DepositName>,
     /// The files cannot be deposited beside the one that is the `same`, but only in its place.
     #[serde(default)]
@@ -23,7 +26,6 @@ pub struct Question {
 pub struct DepositName {
     /// Its number, or 0 if it has none.
     pub deposit: u32,
-    /// Empty for an upload that may lie on a node which does not answer.
     pub digest: String,
 }
 
@@ -32,7 +34,8 @@ impl Question {
     pub fn yes(&self) -> Answer {
         let mut same = self.same.iter().map(|name| name.deposit);
         let replace = self.must_replace.then(|| same.next()).flatten().map(Replace::Deposit);
-        Answer { new: true, beside: same.collect(), replace }
+        let revive = self.withdrawn.iter().map(|name| name.deposit).collect();
+        Answer { new: true, beside: same.collect(), revive, replace, ..Answer::default() }
     }
 }
 
@@ -41,9 +44,15 @@ impl Question {
 pub struct Answer {
     /// They are none of the deposits that the lab cannot tell from them.
     pub new: bool,
+    /// Likewise, and no later upload is asked about those.
+    pub waive: bool,
     /// These deposits stay, although they have some of the same spectra.
     pub beside: Vec<u32>,
+    /// The scans of these withdrawn deposits are published again.
+    pub revive: Vec<u32>,
     pub replace: Option<Replace>,
+    /// That of the deposit which is replaced, or its start. The lab then needs no other evidence.
+    pub digest: Option<String>,
 }
 
 /// Which deposit is withdrawn in favour of the new reading of its files.

@@ -50,14 +50,12 @@ pub struct Upload<'a> {
     pub revision: spectra::Revision,
     /// See [`api::CONVERTED_FROM`].
     pub converted_from: Option<&'a str>,
-    /// If it was converted: the marks of all the spectra that it was made from, left out or not.
+    /// If it was converted: the hashes of all the spectra that it was made from, left out or not.
     pub marks: &'a [u64],
-    /// The lab asks if the file has spectra of any deposit, and not only of one without sources.
+    /// The lab also asks if the file merely may be a copy.
     pub only_new: bool,
     /// The [tag](api::Removals::tag) of the lab's removals when this upload was decided on.
     pub seen: Option<&'a str>,
-    /// See [`api::MEASURED_AT`].
-    pub measured_at: Option<i64>,
     /// To the lab's [question](api::Question), if it has asked one.
     pub answer: &'a Answer,
     pub context: &'a ContextFields,
@@ -65,8 +63,10 @@ pub struct Upload<'a> {
 
 impl Upload<'_> {
     fn parameters(&self) -> Vec<(&str, String)> {
-        let Answer { new, beside, replace } = self.answer;
-        let beside = Vec::from_iter(beside.iter().map(u32::to_string)).join(",");
+        let Answer { new, waive, beside, revive, replace, digest } = self.answer;
+        let listed = |all: &[u32]| {
+            (!all.is_empty()).then(|| Vec::from_iter(all.iter().map(u32::to_string)).join(","))
+        };
         let all = [
             ("name", Some(self.name.to_owned())),
             ("skip_invalid", self.skip_invalid.then(|| true.to_string())),
@@ -75,7 +75,10 @@ impl Upload<'_> {
             ("marks", (!self.marks.is_empty()).then(|| self.marks.len().to_string())),
             ("only_new", self.only_new.then(|| true.to_string())),
             ("new", new.then(|| true.to_string())),
-            ("beside", Some(beside).filter(|numbers| !numbers.is_empty())),
+            ("waive", waive.then(|| true.to_string())),
+            ("beside", listed(beside)),
+            ("revive", listed(revive)),
+            ("digest", digest.clone()),
             ("replace", replace.map(|which| which.to_string())),
         ];
         let context = self.context.iter().map(|(field, value)| (field.as_str(), value.clone()));
@@ -281,12 +284,7 @@ impl Lab {
             .header(CONTENT_LENGTH, length)
             .header(api::UPLOAD, &name)
             .body(reqwest::Body::wrap_stream(chunks));
-        let time = upload.measured_at.map(|it| it.to_string());
-        let given = [
-            (api::SEEN, upload.seen),
-            (api::MEASURED_AT, time.as_deref()),
-            (api::CONVERTED_FROM, upload.converted_from),
-        ];
+        let given = [(api::SEEN, upload.seen), (api::CONVERTED_FROM, upload.converted_from)];
         let post = (given.into_iter().filter_map(|(name, value)| Some((name, value?))))
             .fold(post, |post, (name, value)| post.header(name, value));
         let ask = || async {

@@ -247,7 +247,6 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         converted_from: None,
         marks: &[],
         seen: None,
-        measured_at: None,
         only_new: false,
         answer,
         context: &Default::default(),

@@ -30,7 +30,6 @@ mod identifications;
 mod input;
 mod inspection;
 mod lines;
-pub mod marks;
 pub mod mgf;
 mod msp;
 mod mzml;
@@ -68,7 +67,6 @@ pub use identifications::{
     path_as_text, run_in, run_path, run_stem,
 };
 pub use inspection::{Inspection, inspect};
-pub use mzml::start::start_of_run;
 pub use people::{People, Person};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,

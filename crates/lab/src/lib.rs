@@ -115,6 +115,7 @@ pub async fn run(
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));
     tokio::spawn(curators::bare_numbers::vouch_forever(id, driver.clone(), directory.clone()));
+    tokio::spawn(chores::withdrawn_hashes::gather_forever(driver.clone()));
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 
@@ -130,14 +131,12 @@ pub async fn run(
     );
     tokio::spawn(lab.clone().follow_notices());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
-    let settled = chores::old_uploads::watch(driver.clone(), data_dir);
     let api = CuratorApi::new(
         name,
         curators,
         driver.clone(),
         access.clone(),
         searches.clone(),
-        settled,
         directory.clone(),
     );
     let (linked, own) = (lab.clone(), endpoint.identity().clone());

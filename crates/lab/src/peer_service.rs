@@ -14,7 +14,7 @@ use crate::access::AccessStore;
 use crate::driver::Driver;
 use crate::machine::{Request, Response};
 use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
-use crate::replication::{budgets, notices};
+use crate::replication::{budgets, notices, withdrawn_hashes};
 use crate::storage::disk_watch::DiskHangs;
 
 const MAX_LINKS: usize = 128;
@@ -98,6 +98,7 @@ impl PeerService {
                 budgets::answer(&self.access, link, cursor, waits).await
             }
             Message::FollowNotices => notices::answer(&self.notices, link).await,
+            Message::WantHashes(wanted) => withdrawn_hashes::answer(storage, link, wanted).await,
             _ => Err(LinkError::Unexpected),
         }
     }

@@ -16,6 +16,7 @@ pub mod fuzzing;
 mod library;
 mod log;
 mod shared_memory;
+pub mod spectrum_hashes;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ pub use error::{Damage, Error};
 pub use library::{INDEX_FOLDER, Library};
 pub use log::LOG_FOLDER;
 pub use log::file::Manifest;
+pub use spectrum_hashes::{HashIndex, Likeness, SpectrumHashes};
 
 /// Identifies a deposit within its lab. For most, it is the BLAKE3 hash of the file that was sent.
 pub type Digest = [u8; 32];

@@ -13,7 +13,7 @@ use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log, block};
-use crate::{Damage, Digest, EntriesDigest, Error, Manifest};
+use crate::{Damage, Digest, EntriesDigest, Error, Manifest, SpectrumHashes};
 
 pub const INDEX_FOLDER: &str = "index";
 
@@ -210,15 +210,11 @@ impl Library {
         self.log.replay(digest, visit)
     }
 
-    /// Up to 128 entries from all over a deposit. It reads at most four blocks of the file.
-    pub fn sample(&self, digest: &Digest) -> Result<Vec<Entry>, Error> {
-        file::sample(self.export(digest)?, digest, (4, 32))
-    }
-
-    /// The peptides of all the entries in the blocks that are [sampled](Self::sample), in order.
-    pub fn sample_peptides(&self, digest: &Digest) -> Result<Vec<String>, Error> {
-        let entries = file::sample(self.export(digest)?, digest, (4, usize::MAX))?;
-        Ok(entries.into_iter().map(|entry| entry.peptide).collect())
+    /// The [sample](SpectrumHashes::into_sample) that stands for a deposit. It reads the whole file.
+    pub fn spectrum_hashes(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
+        let mut hashes = SpectrumHashes::default();
+        self.replay(digest, |entry| hashes.push(entry))?;
+        Ok(hashes.into_sample())
     }
 
     /// Works the digest out from the log, for a deposit whose provenance has none.

@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use api::{Answer, Replace};
 use serde_json::json;
 
-use crate::depositor::{LabChoice, Selection, blames_the_file, describe, measured_at, question};
+use crate::depositor::{LabChoice, Selection, blames_the_file, describe, question};
 
 const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 
@@ -33,13 +33,22 @@ pub struct Arguments {
     #[arg(long, value_name = "NUMBER", num_args = 0..=1, require_equals = true,
         default_missing_value = "known")]
     replace: Option<Replace>,
-    /// Answers the lab, if it cannot tell whether 0.2.0 or an earlier release deposited the FILEs:
-    /// they were never deposited.
+    /// With --replace=NUMBER: that deposit's digest, or its first 12 digits. It is needed if the lab
+    /// finds none of its spectra in FILE, as when the deposit is lost.
+    #[arg(long, requires = "replace")]
+    digest: Option<String>,
+    /// Answers the lab, if it no longer has the spectra of some deposits: the FILEs are none of those.
     #[arg(long)]
     new: bool,
-    /// Answers the lab, if it finds that this deposit has the spectra of a FILE: keep both.
+    /// As --new, and the lab never asks about those deposits again.
+    #[arg(long)]
+    waive: bool,
+    /// Answers the lab, if it finds that this deposit has spectra of a FILE: keep both.
     #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
     beside: Vec<u32>,
+    /// Answers the lab, if it finds that this withdrawn deposit had spectra of a FILE: publish them again.
+    #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
+    revive: Vec<u32>,
     /// End with one JSON object.
     #[arg(long)]
     json: bool,
@@ -56,12 +65,13 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     arguments.selection.table.run = arguments.run.take();
-    let Arguments { new, ref beside, replace, .. } = arguments;
+    let Arguments { new, waive, ref beside, ref revive, replace, ref digest, .. } = arguments;
     ensure!(
         arguments.files.len() == 1 || !matches!(replace, Some(Replace::Deposit(_))),
         "--replace=NUMBER takes one FILE"
     );
-    let answer = Answer { new, beside: beside.clone(), replace };
+    let (beside, revive, digest) = (beside.clone(), revive.clone(), digest.clone());
+    let answer = Answer { new, waive, beside, revive, replace, digest };
     let context = arguments.selection.context.read()?;
     let (runtime, lab) = arguments.lab.connect()?;
     let seen = replace.map(|it| runtime.block_on(removals_so_far(&lab, it)));
@@ -72,10 +82,6 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
         let sending = async {
             let mut prepared = prepared?;
-            // A pipe cannot be read twice.
-            if arguments.identifications.is_some() && file.is_file() {
-                prepared.measured_at = measured_at(file)?;
-            }
             if replace.is_some() {
                 prepared.seen = with_deposits_so_far(seen.clone(), &lab).await?;
             }

@@ -17,8 +17,6 @@ use client::{Lab, Upload};
 use formats::{
     DEFAULT_MAX_Q, FileError, Format, LibraryItem, PeptideRules, Problem, Readers, TableRules, open,
 };
-use time::PrimitiveDateTime;
-use time::format_description::well_known::Iso8601;
 use tokio::runtime::Runtime;
 
 pub use self::context_flags::{ContextFlags, ContextSource};
@@ -167,7 +165,6 @@ impl Selection {
                 marks: Vec::new(),
                 only_new: false,
                 seen: None,
-                measured_at: None,
                 left_out,
                 account,
                 context,
@@ -211,19 +208,17 @@ impl Selection {
         let identified = conversion.write(Readers::Current, name, &mut rewritten)?;
         let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
-        let (origin, marks) =
-            sources::origin_and_marks((spectra.rewound()?, inputs[0]), name, &identified)?;
+        let marks = sources::hashes_of_whole_run(spectra.rewound()?, name, &identified)?;
         Ok(Prepared {
             file,
             name: name.to_owned(),
             skip_invalid: false,
             sources: Some(sources.to_string()),
-            converted_from: Some(origin.to_string()),
+            converted_from: Some(inputs[0].to_string()),
             conversion: Some(conversion),
             marks,
             only_new: false,
             seen: None,
-            measured_at: None,
             left_out: Some(left_out),
             account,
             context: ContextFields::new(),
@@ -243,11 +238,10 @@ pub struct Prepared {
     converted_from: Option<String>,
     conversion: Option<Conversion>,
     marks: Vec<u64>,
-    /// Whether the lab is to compare it with all its deposits.
+    /// Whether the lab is also to ask if it merely may be a copy.
     pub only_new: bool,
-    /// These two are as in [`Upload`].
+    /// As in [`Upload`].
     pub seen: Option<String>,
-    pub measured_at: Option<i64>,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
     left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
@@ -301,7 +295,7 @@ impl Prepared {
     fn upload<'a>(&'a self, file: &'a File, answer: &'a Answer) -> Upload<'a> {
         let Self { name, skip_invalid, sources, marks, only_new, context, .. } = self;
         let (skip_invalid, sources, only_new) = (*skip_invalid, sources.as_deref(), *only_new);
-        let (seen, measured_at) = (self.seen.as_deref(), self.measured_at);
+        let seen = self.seen.as_deref();
         Upload {
             file,
             name,
@@ -312,19 +306,10 @@ impl Prepared {
             marks,
             only_new,
             seen,
-            measured_at,
             answer,
             context,
         }
     }
-}
-
-/// The start that a run states, in seconds since 1970. Its time zone is often wrong, and left out.
-pub fn measured_at(run: &Path) -> anyhow::Result<Option<i64>> {
-    let stated = formats::start_of_run(formats::open(run)?, &run.to_string_lossy())?;
-    let time =
-        stated.and_then(|it| PrimitiveDateTime::parse(it.get(..19)?, &Iso8601::DEFAULT).ok());
-    Ok(time.map(|time| time.assume_utc().unix_timestamp()))
 }
 
 /// The lab has seen only a converted file, in which placeholders stand for all that was left out.

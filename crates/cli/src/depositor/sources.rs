@@ -5,6 +5,7 @@ use std::io;
 use std::str::FromStr;
 
 use formats::{FixedModification, FixedModificationError};
+use library::spectrum_hashes::hashes_of_run;
 
 /// With the very words of the flag, whose meaning a later release may correct.
 #[derive(Clone)]
@@ -38,17 +39,15 @@ pub fn digest(files: &[blake3::Hash], choices: &[String]) -> blake3::Hash {
     sources.finalize()
 }
 
-/// The origin of the spectra that are `written`, by their places in the file with this digest, and
-/// the marks of all the spectra of that origin, since another search or an earlier release may have
-/// deposited those that are left out now.
+/// The spectrum hashes of the whole run from which some spectra are `written`, by their places in
+/// its file. So a withdrawn run is known even if another search has identified other scans of it.
 ///
-/// The origin is the whole file, unless the titles of those spectra all name one run, and the file
-/// has another. Labs keep origins for good too.
-pub fn origin_and_marks(
-    (file, digest): (impl io::Read + Send, blake3::Hash),
+/// The run is the whole file, unless the titles of those spectra all name one run, and the file has another.
+pub fn hashes_of_whole_run(
+    file: impl io::Read + Send,
     name: &str,
     written: &HashSet<u32>,
-) -> anyhow::Result<(blake3::Hash, Vec<u64>)> {
+) -> anyhow::Result<Vec<u64>> {
     let (mut marks, mut written_runs) = (BTreeMap::<_, Vec<u64>>::new(), BTreeSet::new());
     for entry in formats::read_queries(file, name)? {
         let entry = match entry {
@@ -58,14 +57,11 @@ pub fn origin_and_marks(
         };
         let run = formats::run_in(&entry.id).map(formats::run_path);
         written_runs.extend(written.contains(&entry.index).then(|| run.clone()));
-        marks.entry(run).or_default().extend(formats::marks::both(&entry.spectrum));
+        marks.entry(run).or_default().extend(hashes_of_run(&entry.spectrum));
     }
     let is_merged = marks.keys().flatten().count() > 1;
-    Ok(match Vec::from_iter(written_runs).as_slice() {
-        [own @ Some(run)] if is_merged => {
-            let origin = self::digest(&[digest], &[format!("origin={run}")]);
-            (origin, marks.remove(own).unwrap_or_default())
-        }
-        _ => (digest, marks.into_values().flatten().collect()),
-    })
+    if let [own @ Some(_)] = Vec::from_iter(written_runs).as_slice() {
+        marks.retain(|run, _| !is_merged || run == own);
+    }
+    Ok(marks.into_values().flatten().take(api::MAX_MARKS as usize).collect())
 }

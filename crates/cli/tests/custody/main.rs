@@ -3,6 +3,7 @@
 
 mod backups;
 mod contexts;
+mod copies;
 mod depositing;
 mod disks;
 mod hostile;
@@ -15,5 +16,4 @@ mod removals;
 mod renumbering;
 mod replicas;
 mod rewritten;
-mod whole_copies;
 mod withdrawing;

@@ -43,20 +43,26 @@ async fn assert_asks_about(curator: &Curator, seed: u32, number: u32) {
     assert!(problem(&reply).contains(&format!("spectra of deposit {number},")), "{reply:?}");
 }
 
+/// Sends eight copies of each of some runs at once, to these nodes in turn.
+async fn assert_one_of_racing_copies_is_saved(lab: &Lab, nodes: &[&str]) {
+    for seed in 1..=5 {
+        let copies = (0..8).zip(nodes.iter().cycle()).map(async |(padding, node)| {
+            let (curator, bytes) = (lab.curator(node), [file(seed), vec![b'\n'; padding]].concat());
+            eventually(async || match curator.post(WATCHED, bytes.clone()).await {
+                Ok(reply) if reply.status != 503 => Ok(reply.status),
+                outcome => Err(format!("{outcome:?}")),
+            })
+            .await
+        });
+        let statuses = futures::future::join_all(copies).await;
+        assert_eq!(statuses.iter().filter(|it| **it == 409).count(), 7, "{statuses:?}");
+    }
+    lab.await_covered(&[1, 2, 3, 4, 5]).await;
+}
+
 #[tokio::test]
-async fn a_copy_is_compared_with_an_upload_that_is_under_way() {
-    let lab = Lab::of_nodes(1).await;
-    let curator = lab.curator(LAB);
-    let mut original = begin_by_hand(&lab, 1).await;
-    let finishing = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        // The copy that waits holds up nobody else.
-        curator.deposit(2).await;
-        original.write_all(b"\n").await.unwrap();
-    };
-    tokio::join!(assert_asks_about(&curator, 1, 2), finishing);
-    assert_eq!(curator.save(WATCHED, file(3)).await.deposit, 3);
-    lab.await_covered(&[2, 1, 3]).await;
+async fn of_copies_that_come_at_once_one_is_saved() {
+    assert_one_of_racing_copies_is_saved(&Lab::of_nodes(1).await, &[LAB]).await;
 }
 
 #[tokio::test]
@@ -67,6 +73,8 @@ async fn a_copy_is_compared_with_a_file_that_has_no_number_yet() {
     let mut original = begin_by_hand(&lab, 2).await;
     lab.mesh.kill(NODES[1]);
     original.write_all(b"\n").await.unwrap();
+    let staged = log_file(&lab.data(LAB), &file(2));
+    eventually(async || staged.exists().then_some(()).ok_or("not staged".to_owned())).await;
     assert_eq!(curator.post(WATCHED, copy_of(2)).await.unwrap().status, 503);
 
     lab.mesh.restart(NODES[1]).unwrap();
@@ -76,81 +84,15 @@ async fn a_copy_is_compared_with_a_file_that_has_no_number_yet() {
 }
 
 #[tokio::test]
-async fn a_copy_is_compared_with_an_upload_at_another_node() {
-    let lab = Lab::of_nodes(2).await;
-    let other = lab.curator(NODES[1]);
-    other.deposit(1).await;
-    let mut original = begin_by_hand(&lab, 2).await;
-    let finishing = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        original.write_all(b"\n").await.unwrap();
-    };
-    tokio::join!(assert_asks_about(&other, 2, 2), finishing);
-    assert_eq!(other.save(WATCHED, file(3)).await.deposit, 3);
-}
-
-/// As the watcher, or else as `deposit --replace`. Gives the number, or the status of the refusal.
-async fn send(
-    curator: &Curator,
-    bytes: &[u8],
-    only_new: bool,
-    seen: &str,
-    measured_at: Option<i64>,
-) -> Result<u32, u16> {
-    let mut file = tempfile::tempfile().unwrap();
-    std::io::Write::write_all(&mut file, bytes).unwrap();
-    let upload = client::Upload {
-        file: &file,
-        name: "run.mgf",
-        skip_invalid: false,
-        revision: spectra::Revision::CURRENT,
-        sources: None,
-        converted_from: None,
-        marks: &[],
-        only_new,
-        seen: Some(seen),
-        measured_at,
-        answer: &api::Answer {
-            new: true,
-            replace: (!only_new).then_some(api::Replace::Known),
-            beside: vec![],
-        },
-        context: &Default::default(),
-    };
-    match curator.client().deposit(upload).await {
-        Err(client::Error::Rejected(problem)) => Err(problem.status),
-        saved => Ok(saved.unwrap().deposit),
-    }
-}
-
-#[tokio::test]
-async fn an_upload_overrules_no_withdrawal_that_it_has_not_seen() {
+async fn a_copy_with_other_heights_is_known_by_the_places_of_its_peaks() {
     let lab = Lab::of_nodes(1).await;
-    let (curator, none) = (lab.curator(LAB), api::Removals::NONE);
-    let next_week = Some(curator.client().removals().await.unwrap().now + 7 * 86_400);
-    assert_eq!(send(&curator, &file(1), false, none, next_week).await, Ok(1));
-    curator.client().withdraw(1, Some(&curator.list().await.deposits[0].digest)).await.unwrap();
-    assert_eq!(send(&curator, &copy_of(1), true, none, None).await, Err(412));
-    assert_eq!(send(&curator, &copy_of(1), false, none, None).await, Err(409));
-
-    let seen = &curator.client().removals().await.unwrap().tag;
-    assert_eq!(send(&curator, &copy_of(1), true, seen, next_week).await, Err(409));
-    assert_eq!(send(&curator, &file(2), true, seen, next_week.map(|it| it + 1)).await, Ok(2));
-    assert_eq!(send(&curator, &copy_of(1), false, seen, None).await, Ok(3));
-}
-
-#[tokio::test]
-async fn a_copy_with_other_heights_is_known_by_the_order_of_its_peptides() {
-    let lab = Lab::of_nodes(1).await;
-    let (curator, mut copy) = (lab.curator(LAB), entries(1));
+    let (curator, mut bytes) = (lab.curator(LAB), Vec::new());
     curator.deposit(1).await;
-    copy.iter_mut().for_each(|entry| entry.spectrum.intensity.reverse());
-    for status in [409, 201] {
-        let mut bytes = Vec::new();
-        copy.iter().for_each(|entry| formats::mgf::write_entry(&mut bytes, entry).unwrap());
-        assert_eq!(curator.post(WATCHED, bytes).await.unwrap().status, status);
-        copy.reverse();
+    for mut entry in entries(1).into_iter().rev() {
+        entry.spectrum.intensity.reverse();
+        formats::mgf::write_entry(&mut bytes, &entry).unwrap();
     }
+    assert_eq!(curator.post(WATCHED, bytes).await.unwrap().status, 409);
 }
 
 #[tokio::test]

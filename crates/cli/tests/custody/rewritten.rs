@@ -45,6 +45,20 @@ async fn live(curator: &Curator) -> Vec<u32> {
     list.iter().filter(|it| !it.retired).map(|it| it.deposit).collect()
 }
 
+/// The flags that replace a deposit without other evidence.
+async fn by_digest(curator: &Curator, number: usize) -> String {
+    format!("--replace={number} --digest {:.12}", curator.list().await.deposits[number - 1].digest)
+}
+
+/// As another injection of its sample has measured it.
+fn injected(injection: usize, entry: &Entry) -> spectra::Spectrum {
+    let mut spectrum = entry.spectrum.clone();
+    for (at, height) in spectrum.intensity.iter_mut().enumerate() {
+        *height *= 1.0 + 0.1 * (at * injection % 7) as f64;
+    }
+    spectrum
+}
+
 /// The run's entries with other precursors, and the MGF that has them.
 fn read_otherwise(seed: u32) -> (Vec<Entry>, Vec<u8>) {
     let (mut entries, mut bytes) = (entries(seed), Vec::new());
@@ -103,8 +117,8 @@ async fn shared_spectra_or_a_shared_name_alone_replace_nothing() {
         fs::rename(path(2), path(1)).unwrap();
     }
     says(&deposit(&curator, &folder, 7, "--replace").await, "add --replace=1.");
-    says(&deposit(&curator, &folder, 1, "--replace").await, "may be deposit 1.");
-    assert_eq!(live(&curator).await, [1]);
+    says(&deposit(&curator, &folder, 1, "--replace").await, "nothing was replaced");
+    assert_eq!(live(&curator).await, [1, 2]);
     says(&deposit(&curator, &folder, 7, "--replace=1").await, "replaces deposit 1,");
 }
 
@@ -137,7 +151,7 @@ async fn a_renamed_run_is_known_although_all_its_old_entries_are_now_left_out() 
     for flags in ["", "--new"] {
         says(&deposit(&curator, &folder, 1, flags).await, "have spectra of deposit 1,");
     }
-    let said = deposit(&curator, &folder, 1, "--replace=1").await;
+    let said = deposit(&curator, &folder, 1, &by_digest(&curator, 1).await).await;
     says(&said, "3 faulty entries were left out");
     assert_eq!(live(&curator).await, [2]);
 }
@@ -181,13 +195,12 @@ async fn withdrawing_a_replaced_deposit_fails_while_its_replacement_is_searched(
 async fn a_withdrawn_run_of_an_earlier_release_comes_back_only_by_its_number() {
     let ((_lab, curator), folder) = (upgraded_lab(&[1]).await, runs(&[1, 2, 3]));
     curator.client().withdraw(1, None).await.unwrap();
-    for (seed, flags) in [(1, ""), (1, "--replace"), (2, "")] {
-        says(&deposit(&curator, &folder, seed, flags).await, "may be deposit 1 (withdrawn)");
+    for flags in ["", "--replace", "--new"] {
+        says(&deposit(&curator, &folder, 1, flags).await, "spectra of deposit 1 (withdrawn)");
     }
     assert_eq!(curator.list().await.deposits.len(), 1, "the same command brought it back");
-    says(&deposit(&curator, &folder, 2, "--new").await, "as deposit 2,");
+    says(&deposit(&curator, &folder, 2, "").await, "as deposit 2,");
     says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 3,");
-    // The withdrawn deposit's files are known now, so nothing is in doubt.
     says(&deposit(&curator, &folder, 3, "").await, "as deposit 4,");
 
     curator.client().withdraw(3, None).await.unwrap();
@@ -207,7 +220,7 @@ async fn a_lost_run_of_an_earlier_release_is_restored_by_its_old_bytes_or_replac
     says(&said, "--replace=NUMBER");
     assert_eq!(curator.list().await.deposits.len(), 2);
 
-    says(&deposit(&curator, &folder, 1, "--replace=1").await, "as deposit 3,");
+    says(&deposit(&curator, &folder, 1, &by_digest(&curator, 1).await).await, "as deposit 3,");
     assert_eq!(curator.save("name=2.mgf", read_otherwise(2).1).await.deposit, 2);
     assert!(curator.to_restore().await.is_empty());
     assert_eq!(live(&curator).await, [2, 3]);
@@ -301,32 +314,6 @@ async fn the_same_sources_are_one_deposit_however_they_are_read() {
     assert!(live(&curator).await.is_empty());
 }
 
-#[tokio::test]
-async fn an_old_upload_on_a_node_that_is_down_is_not_doubled() {
-    let (mut lab, folder) = (Lab::of_nodes(3).await, runs(&[1, 2]));
-    for node in NODES {
-        lab.mesh.kill(node);
-        // No earlier release leaves the mark that its uploads are settled.
-        wipe(&lab.data(node));
-    }
-    save_as_of_old(&lab.data(NODES[0]), 1);
-    NODES[1..].iter().for_each(|node| lab.mesh.restart(node).unwrap());
-    let curator = lab.curator(NODES[1]);
-    says(&deposit(&curator, &folder, 1, "").await, "has not answered since the upgrade");
-
-    lab.mesh.restart(NODES[0]).unwrap();
-    curator.await_holding(1).await;
-    says(&deposit(&curator, &folder, 1, "").await, "have spectra of deposit 1,");
-    assert_eq!(live(&curator).await, [1]);
-
-    // Once is enough.
-    let mark = lab.data(NODES[1]).join("old-uploads-settled");
-    eventually(async || fs::metadata(&mark).map_err(|error| error.to_string())).await;
-    lab.mesh.kill(NODES[0]);
-    lab.reboot(NODES[1], |_| ());
-    says(&deposit(&curator, &folder, 2, "").await, "as deposit 2,");
-}
-
 /// The node stopped after it had written the replacement, and before it withdrew the old deposit.
 #[tokio::test]
 async fn an_interrupted_replacement_is_finished_by_sending_the_files_again() {
@@ -354,8 +341,13 @@ async fn a_number_withdraws_no_other_run() {
     says(&deposit(&curator, &folder, 1, "--replace=1").await, "nothing was replaced or deposited");
     lab.reboot(LAB, wipe);
     assert_eq!(curator.to_restore().await, [1, 2]);
-    says(&deposit(&curator, &folder, 2, "--replace=1").await, "nothing was replaced or deposited");
-    says(&deposit(&curator, &folder, 2, "--replace=2").await, "replaces deposit 2,");
+    let right = by_digest(&curator, 2).await;
+    for flags in
+        ["--replace=1", "--replace=2", &right.replace("=2", "=1"), &right[..right.len() - 1]]
+    {
+        says(&deposit(&curator, &folder, 2, flags).await, "nothing was replaced or deposited");
+    }
+    says(&deposit(&curator, &folder, 2, &right).await, "replaces deposit 2,");
     assert_eq!(live(&curator).await, [1, 3]);
 }
 
@@ -405,7 +397,6 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
             marks: &[],
             only_new: false,
             seen: Some(seen),
-            measured_at: None,
             answer: &api::Answer { replace, ..Default::default() },
             context: &Default::default(),
         };
@@ -441,7 +432,7 @@ async fn a_grown_table_neither_revives_nor_doubles_a_run() {
         says(&deposit(&curator, &folder, 2, "").await, "add --beside 2");
     }
     says(&deposit(&curator, &folder, 3, "").await, "as deposit 3,");
-    says(&deposit(&curator, &folder, 2, "--replace=2").await, "as deposit 4,");
+    says(&deposit(&curator, &folder, 2, &by_digest(&curator, 2).await).await, "as deposit 4,");
     for flags in ["--replace=1", "--replace=1", ""] {
         says(&deposit(&curator, &folder, 1, flags).await, "as deposit 5,");
     }
@@ -471,10 +462,10 @@ async fn each_run_of_a_merged_file_is_known_by_itself() {
     let (curator, all, mut merged) = (lab.curator(LAB), entries(1), Vec::new());
     let mut rows = vec!["run\tscan\tpeptide\n".to_owned()];
     let replicates = [("x", 50), ("y", 51), ("z", 52)].into_iter();
-    let spectra = replicates.flat_map(|(run, count)| all[..count].iter().map(move |it| (run, it)));
-    for (scan, (run, entry)) in (101..).zip(spectra) {
+    let spectra = replicates.flat_map(|run| all[..run.1].iter().map(move |it| (run, it)));
+    for (scan, ((run, injection), entry)) in (101..).zip(spectra) {
         let title = format!("{run}.{scan}.{scan}.2");
-        formats::mgf::write_query(&mut merged, &title, &entry.spectrum).unwrap();
+        formats::mgf::write_query(&mut merged, &title, &injected(injection, entry)).unwrap();
         rows.push(format!("{run}\t{scan}\t{}\n", entry.peptide));
     }
     fs::write(folder.path().join("1.mgf"), merged).unwrap();
@@ -520,7 +511,8 @@ async fn a_small_part_of_a_file_is_not_taken_for_another_by_its_peptides() {
     let (curator, all, mut merged) = (lab.curator(LAB), entries(1), Vec::new());
     let mut rows = Vec::new();
     for (at, entry) in all[..40].iter().chain(&all[..6]).chain(&all[40..44]).enumerate() {
-        formats::mgf::write_query(&mut merged, &format!("spectrum{at}"), &entry.spectrum).unwrap();
+        let spectrum = injected(at / 40, entry);
+        formats::mgf::write_query(&mut merged, &format!("spectrum{at}"), &spectrum).unwrap();
         rows.push(format!("spectrum{at}\t{}\n", entry.peptide));
     }
     fs::write(folder.path().join("1.mgf"), merged).unwrap();

@@ -356,7 +356,8 @@ async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got
         matches!(&refusal, Err(client::Error::Rejected(it)) if it.status == 412),
         "{refusal:?}"
     );
-    assert_eq!(curator.deposit(1).await, 2);
+    assert_eq!(curator.post("name=1.mgf", file(1)).await.unwrap().status, 409);
+    assert_eq!(curator.save("name=1.mgf&revive=0", file(1)).await.deposit, 2);
     assert!(succeeds(&lab, &withdraw));
     let list = curator.list().await.deposits;
     assert_eq!(Vec::from_iter(list.iter().map(|one| one.withdrawn)), [false, true]);

@@ -112,12 +112,11 @@ async fn watch_never_brings_a_withdrawn_run_back() {
 
     write("other.tsv", &table(0.0));
     write("other.mgf", &run.replace("200.", "300."));
-    crate::held_files::answer(&operator, "other.mgf renamed.mgf", "other.mgf").await;
     operator.await_text("watch.out", "other.mgf: saved at lab-0000 as deposit 3").await;
     let by_hand =
         format!("deposit new/renamed.mgf --identifications new/renamed.tsv --skip-ion-check {lab}");
     let refusal = operator.fail(&by_hand);
-    assert!(refusal.contains("deposit 2, which was withdrawn"), "{refusal}");
+    assert!(refusal.contains("deposit 2 (withdrawn)"), "{refusal}");
     operator.run(&format!("{by_hand} --replace=2"));
     operator.run(&by_hand);
 }

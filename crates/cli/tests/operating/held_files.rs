@@ -27,10 +27,10 @@ pub async fn answer(operator: &Operator, held: &str, approved: &str) {
     operator.run(&format!("lab approve new {approved}"));
 }
 
-/// From now on, the watcher cannot tell that a library is new.
+/// The lab has withdrawn a file that it never had, so it cannot tell that a library is new.
 async fn after_a_withdrawal() -> Operator {
     let operator = Operator::of_labs(1).await;
-    operator.run(&format!("withdraw 1 --yes {LAB}"));
+    operator.run(&format!("withdraw {} --yes {LAB}", blake3::hash(b"forgotten")));
     operator
 }
 
@@ -88,7 +88,7 @@ async fn two_copies_that_are_approved_together_are_not_both_deposited() {
     let operator = after_a_withdrawal().await;
     let entries = library(1..2) + &library(2..3).replace("PEPK", "EPPK");
     put(&operator, "a.mgf", entries.clone());
-    put(&operator, "b.mgf", entries.replace("200.", "201."));
+    put(&operator, "b.mgf", entries.replace("200.2", "201.2"));
     let _watcher = operator.start("watch", &watch());
     answer(&operator, "a.mgf b.mgf", "--all --yes").await;
     operator.await_text("watch.out", "the same run as deposit 2.").await;
@@ -108,7 +108,7 @@ async fn a_file_about_which_the_lab_asks_is_held_although_it_was_approved_for_le
     let (lab, sources) = (&operator.mesh.file.labs[0], held(&operator)[0]["digest"].clone());
     let revision = spectra::Revision::CURRENT.0;
     let url = format!(
-        "{}/v1/deposits?name=other&revision={revision}&sources={}",
+        "{}/v1/deposits?name=other&new=true&revision={revision}&sources={}",
         lab.deposit_url,
         sources.as_str().unwrap()
     );
@@ -146,45 +146,26 @@ async fn a_converted_copy_of_a_live_run_is_held_whatever_its_search_has_found() 
     await_held(&operator, "copy.mgf").await;
 }
 
-/// One peak, at 200.0 with an intensity of 5, in this `scan`.
-fn mzml(scan: u32, converter: &str, start: &str) -> String {
-    let term = |number, value| format!(r#"<cvParam accession="MS:{number}" value="{value}"/>"#);
-    let array = |kind, bytes| {
-        let terms = [kind, 1000521, 1000576].map(|number| term(number, "")).concat();
-        format!("<binaryDataArray>{terms}<binary>{bytes}</binary></binaryDataArray>")
-    };
-    let ion = term(1000744, "235.634") + &term(1000041, "2");
-    let (level, peaks) =
-        (term(1000511, "2"), array(1000514, "AABIQw==") + &array(1000515, "AACgQA=="));
-    format!(
-        r#"<mzML><processingMethod softwareRef="{converter}"/><run startTimeStamp="{start}">
-        <spectrum id="scan={scan}">{level}<precursor><selectedIon>{ion}</selectedIon></precursor>
-        {peaks}</spectrum></run></mzML>"#
-    )
-}
-
 #[tokio::test]
-async fn a_run_that_was_measured_well_after_a_withdrawal_passes_unasked() {
+async fn a_waiver_ends_the_questions_about_what_is_gone_but_not_about_a_copy() {
     let operator = after_a_withdrawal().await;
-    put(&operator, "library.mgf", library(1..2));
-    let watcher = operator.start("first", &watch());
-    await_held(&operator, "library.mgf").await;
-    drop(watcher);
-    // As if that had been on 1 January 2020.
-    let path = operator.path("new/.spectramesh-watch-lab-0000");
-    let mut state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    state["gone_at"] = 1_577_836_800.into();
-    fs::write(path, state.to_string()).unwrap();
-
-    let runs = [("early", "pwiz", "01"), ("rewritten", "script", "03"), ("sound", "pwiz", "03")];
-    for (scan, (name, converter, day)) in (1..).zip(runs) {
-        let start = format!("2020-01-{day}T20:00:00.5Z");
-        put(&operator, &format!("{name}.mzML"), mzml(scan, converter, &start));
-        put(&operator, &format!("{name}.tsv"), table(scan..scan + 1));
+    for (name, scans) in [("a.mgf", 1..2), ("b.mgf", 2..3), ("copy.mgf", 0..2)] {
+        put(&operator, name, library(scans));
     }
+    let watcher = operator.start("first", &watch());
+    answer(&operator, "a.mgf b.mgf copy.mgf", "a.mgf --waive").await;
+    assert_eq!(deposits_through(&operator, "b.mgf").await, "a.mgf:1 b.mgf:1");
+    operator.await_text("first.out", "the same run as deposit 2.").await;
+    drop(watcher);
+
+    operator.run(&format!("withdraw 3 --yes {LAB}"));
+    put(&operator, "revival.mgf", library(2..4));
+    put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    assert_eq!(deposits_through(&operator, "sound").await, "sound.mzML:1");
-    await_held(&operator, "early.mzML library.mgf rewritten.mzML").await;
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "a.mgf:1 :1 z.mgf:1");
+    operator.await_text("watch.out", "the same run as deposit 3 (WITHDRAWN").await;
+    answer(&operator, "copy.mgf revival.mgf", "revival.mgf").await;
+    deposits_through(&operator, "revival.mgf:2").await;
 }
 
 #[tokio::test]
@@ -232,7 +213,7 @@ async fn a_held_copy_names_every_deposit_that_has_its_spectra() {
     let operator = Operator::of_labs(1).await;
     for (name, scans) in [("part.mgf", 1..2), ("whole.mgf", 1..4)] {
         fs::write(operator.path(name), library(scans)).unwrap();
-        operator.run(&format!("deposit {name} {LAB}"));
+        operator.run(&format!("deposit {name} --beside 2 {LAB}"));
     }
     put(&operator, "copy.mgf", library(1..4) + "\n");
     let _watcher = operator.start("watch", &watch());

@@ -48,8 +48,7 @@ pub async fn deposits_through(operator: &Operator, last: &str) -> String {
     eventually(last, list, |all| all.contains(last)).await
 }
 
-/// After a withdrawal every file is held. So only the reasons show that the copies of the live
-/// deposit 2 and of the withdrawn deposit 3 are known.
+/// The copies of the live deposit 2 and of the withdrawn deposit 3 are known.
 async fn await_links(operator: &Operator) {
     operator.await_text("watch.out", "the same run as deposit 2.").await;
     operator.await_text("watch.out", "the same run as deposit 3 (WITHDRAWN").await;
@@ -185,8 +184,8 @@ async fn a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_re
 
     let _watch = operator.start("watch", &watch());
     operator.await_text("watch.out", "the same run as deposit 2.").await;
-    answer(&operator, "a.mgf b.mgf c.mgf", "c.mgf").await;
     assert_eq!(deposits_through(&operator, "c.mgf").await, "a.mgf:1 :1 c.mgf:1");
+    await_held(&operator, "a.mgf b.mgf").await;
 }
 
 #[tokio::test]
@@ -240,7 +239,7 @@ async fn a_copy_in_another_format_is_known_under_a_new_name() {
     }
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    answer(&operator, "2027_kept.mgf 2027_withdrawn.mgf z.mgf", "z.mgf").await;
+    await_held(&operator, "2027_kept.mgf 2027_withdrawn.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
     await_links(&operator).await;
 }
@@ -307,7 +306,7 @@ async fn a_renamed_run_is_known_when_another_format_is_put_beside_it() {
     put(&operator, "2027_withdrawn.mzXML", mzxml(2));
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    answer(&operator, "2027_kept.mzXML 2027_withdrawn.mzXML z.mgf", "z.mgf").await;
+    await_held(&operator, "2027_kept.mzXML 2027_withdrawn.mzXML").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 z.mgf:1");
     await_links(&operator).await;
 }
@@ -392,7 +391,7 @@ async fn a_renamed_run_that_waited_alone_is_known_in_the_format_that_replaces_it
     }
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    answer(&operator, "2027_kept.mgf 2027_withdrawn.mgf z.mgf", "z.mgf").await;
+    await_held(&operator, "2027_kept.mgf 2027_withdrawn.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
     await_links(&operator).await;
 }
@@ -424,7 +423,6 @@ async fn a_copy_that_never_lay_beside_its_run_is_held_after_a_withdrawal() {
     }
     put(&operator, "z.mgf", library(6..7));
     let _watcher = operator.start("watch", &watch());
-    answer(&operator, "a.mgf b.mgf replicate.mgf z.mgf", "replicate.mgf z.mgf").await;
     assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mgf:1 :1 replicate.mgf:1 z.mgf:1");
     await_held(&operator, "a.mgf b.mgf").await;
     await_links(&operator).await;
@@ -451,7 +449,7 @@ async fn runs_that_came_in_an_outage_are_deposited_once_although_they_have_other
     operator.await_text("first.out", "a.mgf: saved").await;
     operator.mesh.kill("lab-0000");
     put(&operator, "bare.mgf", run(1..5));
-    operator.await_text("first.log", "bare.mgf is left until it changes").await;
+    operator.await_text("first.log", "bare.mgf will be tried again").await;
     // The run must never be seen without its table.
     put(&operator, "run7.tsv", table(5..7));
     operator.await_text("first.out", "run7.tsv is left").await;

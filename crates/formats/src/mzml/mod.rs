@@ -3,7 +3,6 @@
 mod array;
 mod instruments;
 mod numpress;
-pub mod start;
 
 use std::collections::HashMap;
 

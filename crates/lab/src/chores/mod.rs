@@ -5,4 +5,4 @@ pub mod log_scrub;
 pub mod losses;
 pub mod lost_records;
 pub mod names;
-pub mod old_uploads;
+pub mod withdrawn_hashes;

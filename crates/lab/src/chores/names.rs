@@ -28,8 +28,7 @@ pub async fn run(driver: Arc<Driver>, directory: DirectoryClient) {
 }
 
 async fn note_entries(driver: &Arc<Driver>, directory: &DirectoryClient) {
-    let old = driver.query(|machine| machine.to_compare(false, None)).recorded;
-    let old = Vec::from_iter(old.into_iter().filter(|it| !it.is_retired).map(|it| it.record));
+    let old = driver.query(|machine| machine.live_records_without_entries());
     let mut count = 0;
     for records in old.chunks(FILES_AT_ONCE).map(<[_]>::to_vec) {
         let reading = driver.storage().in_background(move |disk| {

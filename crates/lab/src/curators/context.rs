@@ -10,12 +10,10 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderMap, header};
 use directory::DirectoryClient;
 use library::Digest;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Mutex, Semaphore};
 
-use super::arrivals::Arrivals;
 use super::bare_numbers::BareNumbers;
 use super::block_spread::SpreadWatch;
-use super::samples::Samples;
 use super::upload_places::UploadPlaces;
 use super::upload_progress::UploadProgress;
 use crate::access::AccessStore;
@@ -44,10 +42,9 @@ pub struct CuratorApi {
     pub(super) access: Arc<AccessStore>,
     pub(super) searches: Arc<SearchLog>,
     pub(super) uploads: UploadPlaces,
-    pub(super) arrivals: Arrivals,
     pub(super) parsers: Arc<Semaphore>,
-    pub(super) samples: Samples,
-    pub(super) are_old_uploads_settled: watch::Receiver<bool>,
+    /// A command holds this from its comparison until its file is in the log, where the next finds it.
+    pub(super) comparing: Mutex<()>,
     pub(super) spread: SpreadWatch,
     pub(super) directory: DirectoryClient,
     pub(super) progress: UploadProgress,
@@ -62,7 +59,6 @@ impl CuratorApi {
         driver: Arc<Driver>,
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
-        are_old_uploads_settled: watch::Receiver<bool>,
         directory: DirectoryClient,
     ) -> Arc<CuratorApi> {
         let bare_numbers = BareNumbers::new(directory.clone());
@@ -74,10 +70,8 @@ impl CuratorApi {
             access,
             searches,
             uploads,
-            arrivals: Arrivals::default(),
             parsers,
-            samples: Samples::default(),
-            are_old_uploads_settled,
+            comparing: Mutex::default(),
             spread,
             directory,
             progress: UploadProgress::default(),

@@ -17,13 +17,14 @@ use directory::MAX_DEPOSIT_NAME;
 use serde::Deserialize;
 use spectra::Revision;
 
+use super::comparing::keep_hashes;
 use super::context::{CuratorApi, deposit_named, parameters};
 use super::dropped_commands;
 use super::given_context::GivenContext;
 use super::parse::{Conversion, DepositRequest};
 use super::saving::{now, save};
 use super::upload;
-use crate::machine::{DepositName, Event, ListedDeposit, Refusal, Request, Response};
+use crate::machine::{DepositName, Event, ListedDeposit, Refusal, Request, Response, Sender};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,14 +37,17 @@ pub struct Parameters {
     revision: Option<u16>,
     #[serde(default)]
     marks: u32,
-    // It stops a copy of a deposited run. It is off because a curator may well deposit a second
-    // search of one run. Turn it on where nobody chooses the files. See
-    // journal/copies-by-their-spectra.md.
+    // It also stops a file that merely may be a copy. It is off because a curator who sends a
+    // file has chosen it. Turn it on where nobody chooses the files. See journal/spectrum-hashes.md.
     #[serde(default)]
     only_new: bool,
     #[serde(default)]
     new: bool,
+    #[serde(default)]
+    waive: bool,
     beside: Option<String>,
+    revive: Option<String>,
+    digest: Option<String>,
     replace: Option<String>,
     organism: Option<String>,
     tissue: Option<String>,
@@ -92,13 +96,22 @@ impl Parameters {
     }
 
     fn answer(&self) -> Result<Answer, Problem> {
-        let beside = self.beside.iter().flat_map(|numbers| numbers.split(',')).map(str::parse);
-        let beside = beside.collect::<Result<_, _>>().map_err(|_| {
-            Problem::bad_request("beside takes deposits' numbers, with commas between them")
-        })?;
+        let numbers = |name, given: &Option<String>| {
+            let all = given.iter().flat_map(|numbers| numbers.split(',')).map(str::parse);
+            all.collect::<Result<_, _>>().map_err(|_| {
+                Problem::bad_request(format!(
+                    "{name} takes deposits' numbers, with commas between them"
+                ))
+            })
+        };
+        let (beside, revive) = (numbers("beside", &self.beside)?, numbers("revive", &self.revive)?);
         let replace = self.replace.as_deref().map(str::parse).transpose();
         let wrong = |_| Problem::bad_request("replace takes a deposit's number, or the word known");
-        Ok(Answer { new: self.new, beside, replace: replace.map_err(wrong)? })
+        let (replace, digest) = (replace.map_err(wrong)?, self.digest.clone());
+        if digest.is_some() && !matches!(replace, Some(Replace::Deposit(_))) {
+            return Err(Problem::bad_request("digest goes with a number in replace"));
+        }
+        Ok(Answer { new: self.new, waive: self.waive, beside, revive, replace, digest })
     }
 }
 
@@ -123,6 +136,11 @@ pub async fn deposit(
     let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
     let is_by_command = header("user-agent").is_some_and(|it| it.starts_with("spectramesh/"));
     let is_by_dropped_command = dropped_commands::has_sent(&headers);
+    let sender = match is_by_command || conversion.is_some() || answer.replace.is_some() {
+        _ if only_new => Sender::Watcher,
+        true => Sender::Command,
+        false => Sender::Http,
+    };
     let seen = header(api::SEEN);
     let mut seen = seen.iter().flat_map(|it| it.splitn(3, '/'));
     let tag = seen.next().map(String::from);
@@ -131,9 +149,6 @@ pub async fn deposit(
         seen.next().map(str::parse::<u32>).transpose().map_err(|_| Problem::bad_request(wrong))
     };
     let (seen, seen_deposits, seen_kept) = (tag, count()?, count()?);
-    let measured_at = header(api::MEASURED_AT).map(|it| it.parse()).transpose().map_err(|_| {
-        Problem::bad_request("SpectraMesh-Measured-At takes whole seconds since 1970")
-    })?;
     let converted_from = header(api::CONVERTED_FROM).map(|it| blake3::Hash::from_hex(&*it));
     let converted_from = converted_from.transpose().map_err(|_| {
         Problem::bad_request("SpectraMesh-Converted-From takes 64 hexadecimal digits")
@@ -142,8 +157,6 @@ pub async fn deposit(
     storage.watch.check()?;
     let place = api.uploads.take(curator)?;
     let under_way = api.driver.begin_upload();
-    // A file that must be new comes after all that begin while it is being received.
-    let arrival = (!only_new).then(|| api.arrivals.arrive());
     api.driver.request(Request::Admit).await?;
     // Before the file is received, so that it overrules no withdrawal that comes meanwhile.
     let revival = match answer.replace {
@@ -164,21 +177,18 @@ pub async fn deposit(
             conversion,
             converted_from: converted_from.map(Into::into),
             marks,
-            only_new,
-            is_by_command,
+            sender,
             is_by_dropped_command,
             seen,
             seen_deposits,
             seen_kept,
-            measured_at,
             answer,
             revival,
             context,
             parser: None.into(),
         };
-        let arrival = arrival.unwrap_or_else(|| api.arrivals.arrive());
-        let saved = save(&api, request, &arrival).await;
-        drop((place, under_way, arrival));
+        let saved = save(&api, request).await;
+        drop((place, under_way));
         saved.inspect_err(|refusal| {
             tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
         })
@@ -206,6 +216,7 @@ pub async fn withdraw(
     api.authorize(&headers)?;
     let name @ DepositName { number: deposit, .. } = deposit_named(&api, &number, &headers).await?;
     api.driver.storage().unless_hung(0, api.driver.request(Request::Withdraw(name))).await??;
+    keep_hashes(&api).await;
     Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
 }
 
@@ -219,6 +230,7 @@ pub async fn withdraw_file(
     let digest = blake3::Hash::from_hex(digits).map_err(wrong)?.into();
     let withdrawing = api.driver.request(Request::WithdrawFile(digest));
     api.driver.storage().unless_hung(0, withdrawing).await??;
+    keep_hashes(&api).await;
     let in_directory = !api.driver.query(|machine| machine.keeps_bars_alone());
     Ok(Json(FileWithdrawal { lab: api.lab.clone(), digest: library::hex(&digest), in_directory }))
 }
@@ -282,7 +294,12 @@ pub async fn list(
     // A year's list takes seconds to write, and this thread also serves the searches.
     let own = api.clone();
     let writing = move |_: &_| {
-        let list = DepositList { unsettled, first_in_doubt, ..whole_list(&own)? };
+        let list = DepositList {
+            unsettled,
+            first_in_doubt,
+            knows_withdrawn_scans: true,
+            ..whole_list(&own)?
+        };
         Ok::<_, Refusal>(Json(list).into_response())
     };
     Ok(api.driver.storage().blocking(writing).await?)

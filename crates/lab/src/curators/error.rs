@@ -44,8 +44,8 @@ pub enum DepositError {
     Unrestorable { number: u32, reason: String },
     #[error(
         "nothing shows that deposit {0} was made of these files, so nothing was replaced or \
-         deposited. Look its number up in `spectramesh lab deposits`. If you are sure of it, take it \
-         back with `spectramesh withdraw`, and deposit the files without --replace"
+         deposited. Look its number up in `spectramesh lab deposits`. If you are sure of it, add \
+         its digest with --digest (digest=)"
     )]
     NotOfTheseFiles(u32),
     #[error(
@@ -58,8 +58,16 @@ pub enum DepositError {
          these again to withdraw it"
     )]
     OldOneKept(u32),
-    #[error("the lab has withdrawn a deposit since it was listed, so nothing was deposited")]
-    Outdated,
+    #[error(
+        "this file is deposit {0}, which was withdrawn permanently. To publish its spectra all the \
+         same, under a new number, add --revive {0} (revive={0})"
+    )]
+    Withdrawn(u32),
+    #[error(
+        "the lab is hashing its spectra, so that it can recognise copies, and has {0} deposits to go. \
+         It does so only once; send the file again"
+    )]
+    Hashing(usize),
     #[error(
         "these files replace no live deposit, and their run may have been withdrawn since this \
          command began, so nothing was deposited. Look at `spectramesh lab deposits`, and repeat \
@@ -115,8 +123,8 @@ impl From<DepositError> for Problem {
                 return Problem { question, ..Problem::new(StatusCode::CONFLICT, words) };
             }
             DepositError::DroppedCommand => StatusCode::FORBIDDEN,
-            DepositError::Outdated => StatusCode::PRECONDITION_FAILED,
             DepositError::Removed(_)
+            | DepositError::Withdrawn(_)
             | DepositError::MayBeWithdrawn
             | DepositError::Overtaken(_)
             | DepositError::Outrun(_)
@@ -124,6 +132,7 @@ impl From<DepositError> for Problem {
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother
+            | DepositError::Hashing(_)
             | DepositError::OldOneKept(_)
             | DepositError::Disk(_)
             | DepositError::NoRoom(_)

@@ -100,8 +100,8 @@ impl KnownFiles {
         Ok(KnownFiles { held, survey, is_same, restored_by: proof.map(|it| it.0) })
     }
 
-    pub fn evidence(&self) -> Evidence<'_> {
-        Evidence::Known {
+    pub fn evidence(&self) -> Evidence {
+        Evidence {
             is_held: self.held.is_some(),
             has_same_entries: self.is_same,
             had_same_entries: self.restored_by.is_some(),
@@ -231,13 +231,14 @@ fn readers_of(
     Ok(None)
 }
 
-pub fn name_of(record: &RecordedDeposit) -> DepositName {
+fn name_of(record: &RecordedDeposit) -> DepositName {
     DepositName { deposit: record.number, digest: library::hex(&record.digest) }
 }
 
 fn ask(record: &RecordedDeposit, why: &str) -> DepositError {
     let number = record.number;
     let words = format!("these files are deposit {number}, {why}, add --replace (replace=known)");
-    let question = Question { same: vec![name_of(record)], possible: vec![], must_replace: true };
+    let question =
+        Question { same: vec![name_of(record)], must_replace: true, ..Question::default() };
     DepositError::Asks(words, question)
 }

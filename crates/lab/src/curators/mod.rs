@@ -1,8 +1,8 @@
 //! The HTTP API for a lab's curators: deposits, removals, the policy and who searched.
 
-mod arrivals;
 pub mod bare_numbers;
 mod block_spread;
+mod comparing;
 pub mod context;
 mod corrections;
 mod deposits;
@@ -13,10 +13,8 @@ mod given_context;
 mod handover;
 mod known_files;
 mod parse;
-mod peptide_rows;
 mod policy;
 mod read_ahead;
-mod samples;
 mod saving;
 mod searches;
 mod settlement;
@@ -24,7 +22,6 @@ mod staging;
 mod upload;
 mod upload_places;
 mod upload_progress;
-mod whole_copies;
 
 use std::sync::Arc;
 

@@ -12,6 +12,7 @@ use super::error::DepositError;
 use super::given_context::GivenContext;
 use super::read_ahead::read_ahead;
 use super::upload::Upload;
+use crate::machine::{self, Sender};
 
 const MAX_PROBLEMS_LISTED: usize = 1000;
 /// A smaller file is parsed in a few hundredths of a second, so a second thread would gain nothing.
@@ -28,21 +29,16 @@ pub struct DepositRequest {
     pub conversion: Option<Conversion>,
     /// See [`api::CONVERTED_FROM`].
     pub converted_from: Option<Digest>,
-    /// Of all the spectra in those files, or in one run of a merged file:
-    /// [`formats::marks`], as little-endian numbers.
+    /// The [hashes](library::spectrum_hashes::hashes_of_run) of all the spectra in those files, or in
+    /// one run of a merged file, as little-endian numbers.
     pub marks: Option<TempFile>,
-    /// It is compared with every deposit, and not only with those that have no sources.
-    pub only_new: bool,
-    /// The `deposit` command of some release has sent it, so a whole copy of a deposit gets a question.
-    pub is_by_command: bool,
+    pub sender: Sender,
     /// See [`dropped_commands`](super::dropped_commands).
     pub is_by_dropped_command: bool,
     /// See [`api::SEEN`].
     pub seen: Option<String>,
     pub seen_deposits: Option<u32>,
     pub seen_kept: Option<u32>,
-    /// See [`api::MEASURED_AT`].
-    pub measured_at: Option<i64>,
     pub answer: Answer,
     /// See [`revival_of`](crate::machine::LabMachine::revival_of).
     pub revival: Option<(Digest, ShortDigest)>,
@@ -59,9 +55,10 @@ pub struct Conversion {
 }
 
 impl DepositRequest {
-    /// The digest of the run's or library's own file, if the client has told it.
-    pub fn origin(&self) -> Option<Digest> {
-        self.conversion.map_or(Some(self.upload.digest), |_| self.converted_from)
+    pub fn to_judge(&self) -> machine::Upload {
+        let origin = self.conversion.map_or(Some(self.upload.digest), |_| self.converted_from);
+        let (answer, provenance) = (self.answer.clone(), self.provenance(None));
+        machine::Upload { answer, sender: self.sender, provenance, origin }
     }
 
     /// That of a new deposit of this upload.

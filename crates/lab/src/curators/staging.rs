@@ -1,12 +1,16 @@
-//! Gathers the evidence on an upload, and carries out the machine's verdict. All of this blocks.
+//! Gathers the evidence on an upload, and carries out the machine's verdict.
+
+use std::sync::Arc;
 
 use directory::NewDeposit;
+use library::{Digest, SpectrumHashes};
 
-use super::doubts;
+use super::context::CuratorApi;
 use super::error::DepositError;
 use super::known_files::{self, KnownFiles, Staged};
 use super::parse::DepositRequest;
-use crate::machine::{Comparison, Doubt, Evidence, Objection, Recognised, Verdict, judge_upload};
+use super::{comparing, doubts};
+use crate::machine::{Doubt, Objection, Recognised, Request, Sender, Verdict, judge_upload};
 use crate::storage::Storage;
 
 pub enum Staging {
@@ -15,17 +19,91 @@ pub enum Staging {
     After(NewDeposit),
 }
 
-/// The `comparison` counts only for unknown files.
-pub fn stage(
+/// With the digest of the recorded deposit that the files were, if any. The upload that this one has
+/// `finished` came before it, whatever number it has got.
+pub async fn stage(
+    api: &Arc<CuratorApi>,
+    request: &Arc<DepositRequest>,
+    finished: Option<Digest>,
+) -> Result<(Staging, Option<Digest>), DepositError> {
+    let (driver, sources) = (&api.driver, request.conversion.map(|it| it.sources));
+    let recognise = || driver.query(|machine| machine.recognise(request.upload.digest, sources));
+    let is_asked = request.sender != Sender::Http;
+    let _turn = if is_asked { Some(api.comparing.lock().await) } else { None };
+    if request.sender == Sender::Watcher {
+        // The lab's other nodes may have saved a deposit just now.
+        driver.request(Request::CatchUp).await?;
+    }
+    let mut found = recognise();
+    // The old deposits' names carry the digests of their entries.
+    let is_old = found.record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
+    if is_old && found.removal.is_none() && !driver.storage().library.holds(&found.digest) {
+        api.await_names().await?;
+        found = recognise();
+    }
+    let recorded = found.record.as_ref().map(|record| record.digest);
+    let numbers = request.seen_deposits.zip(found.record.as_ref().map(|it| it.number));
+    found.is_unseen = recorded != finished && numbers.is_some_and(|(seen, own)| seen < own);
+    let touched = [found.digest, found.next];
+    let staged = judge_and_stage(api, request, Arc::new(found)).await;
+    touched.into_iter().for_each(|digest| driver.note_file(digest));
+    Ok((staged?, recorded))
+}
+
+async fn judge_and_stage(
+    api: &Arc<CuratorApi>,
+    request: &Arc<DepositRequest>,
+    found: Arc<Recognised>,
+) -> Result<Staging, DepositError> {
+    let (driver, upload, mut known) = (&api.driver, request.to_judge(), None);
+    if found.is_known && found.removal.is_none() {
+        let (_turn, request, found) = (api.parsers.acquire().await, request.clone(), found.clone());
+        let reading =
+            driver.storage().blocking(move |disk| KnownFiles::read(disk, &request, &found));
+        known = Some(reading.await?);
+    } else if driver.query(|machine| machine.is_withdrawn(&found.digest)) {
+        // The refusal matters more than a file that cannot be read.
+        let _ = comparing::learn(api, request, found.digest).await;
+    }
+    let evidence = known.as_ref().map(KnownFiles::evidence).unwrap_or_default();
+    let mut verdict = judge_upload(&upload, &found, evidence);
+    let compare = async |digests| {
+        let to_compare = driver.query(|machine| machine.to_compare(upload.sender))?;
+        let comparison = comparing::compare(api, request, to_compare).await?;
+        Ok::<_, DepositError>(driver.query(|it| it.judge_copies(&upload, digests, &comparison)))
+    };
+    match verdict {
+        Verdict::Compare(reread) => verdict = compare((found.next, reread)).await?,
+        // The file was set aside, and a copy may have been saved since.
+        Verdict::Same if found.record.is_none() && upload.answer.replace.is_none() => {
+            match compare((found.digest, None)).await? {
+                Verdict::Saves { .. } => {}
+                objection => verdict = objection,
+            }
+        }
+        _ => {}
+    }
+    // A command that is still retrying must overrule no removal that has come since it began.
+    if let (Verdict::Saves { replaced, .. }, Some((removed, _))) = (&verdict, request.revival)
+        && *replaced == Some(removed)
+        && request.seen.as_ref().is_some_and(|it| *it != driver.query(|it| it.removals_tag()))
+    {
+        return Err(DepositError::MayBeWithdrawn);
+    }
+    let turn = api.parsers.clone().acquire_owned().await;
+    *request.parser.lock() = turn.ok();
+    let request = request.clone();
+    driver.storage().blocking(move |disk| carry_out(verdict, disk, &request, &found, known)).await
+}
+
+/// Blocks.
+fn carry_out(
+    verdict: Verdict,
     disk: &Storage,
     request: &DepositRequest,
     found: &Recognised,
-    comparison: &Comparison,
+    known: Option<KnownFiles>,
 ) -> Result<Staging, DepositError> {
-    let is_live = found.is_known && found.removal.is_none();
-    let known = is_live.then(|| KnownFiles::read(disk, request, found)).transpose()?;
-    let evidence = known.as_ref().map_or(Evidence::Unknown(comparison), KnownFiles::evidence);
-    let verdict = judge_upload(&request.answer, request.provenance(None), found, evidence);
     // A repeat of a restoration finds the deposit there.
     let is_about_a_loss = matches!(
         verdict,
@@ -40,22 +118,21 @@ pub fn stage(
     let mut staged = match verdict {
         Verdict::Same => known().confirm(found.digest),
         Verdict::Restores => known().restore(disk, request, record())?,
-        // A command that is still retrying must overrule no removal that has come since it began.
-        Verdict::Replaces(old)
-            if comparison.has_unseen_removal && request.revival.is_some_and(|it| it.0 == old) =>
-        {
-            return Err(DepositError::MayBeWithdrawn);
+        Verdict::Compare(_) => unreachable!("the comparison has been made"),
+        Verdict::Saves { replaced, waived } => {
+            let staged = Staged::anew(disk, request, found.next, replaced.as_ref())?;
+            let none = SpectrumHashes::default();
+            waived.iter().try_for_each(|digest| disk.withdrawn_hashes.keep(digest, &none))?;
+            staged
         }
-        Verdict::Replaces(old) => Staged::anew(disk, request, found.next, Some(&old))?,
-        Verdict::New => Staged::anew(disk, request, found.next, None)?,
         Verdict::FinishFirst => {
             let Staged { digest, manifest, .. } = known().confirm(found.digest);
             return Ok(Staging::After(disk.describe(digest, manifest)));
         }
         Verdict::Ask(Doubt::OtherFlags) => return Err(known_files::ask_about_flags(record())),
         Verdict::Ask(Doubt::LostAndReadOtherwise) => return Err(known().ask_about_loss(record())),
-        Verdict::Ask(Doubt::Similar { same, possible, is_known }) => {
-            return Err(doubts::ask(comparison, &same, possible.as_deref(), is_known));
+        Verdict::Ask(Doubt::Copies { same, possible, is_known }) => {
+            return Err(doubts::ask(&same, &possible, is_known));
         }
         Verdict::Refuse(objection) => return Err(objection.into()),
     };
@@ -78,7 +155,7 @@ impl From<Objection> for DepositError {
             Objection::Removed(number) => DepositError::Removed(number),
             Objection::Replaced { old, new } => DepositError::Replaced { old, new },
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
-            Objection::MayBeWithdrawn => DepositError::MayBeWithdrawn,
+            Objection::Withdrawn(number) => DepositError::Withdrawn(number),
             Objection::Overtaken(number) => DepositError::Overtaken(number),
             Objection::Outrun(number) => DepositError::Outrun(number),
             Objection::AfterAnother => DepositError::AfterAnother,

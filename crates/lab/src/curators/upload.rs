@@ -66,6 +66,8 @@ pub async fn receive_marks(
     let length = u64::from(count) * size_of::<u64>() as u64;
     if length == 0 {
         return Ok(None);
+    } else if count > api::MAX_MARKS {
+        return Err(Problem::bad_request(format!("marks takes at most {}", api::MAX_MARKS)));
     }
     let file = receive(storage, body, length).await?.file;
     match file.written() == length {

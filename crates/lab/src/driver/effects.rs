@@ -186,7 +186,10 @@ impl Effects {
             }
             Action::Erase(store, digests) => {
                 let outcome = match store {
-                    LogOrIndex::Log => self.erase_files(digests, progress).await,
+                    LogOrIndex::Log => {
+                        self.keep_hashes(&digests).await;
+                        self.erase_files(digests, progress).await
+                    }
                     LogOrIndex::Index => self.purge_index(digests, progress).await,
                 };
                 Event::Erased(store, outcome.map_err(|error| error.to_string()))
@@ -256,6 +259,18 @@ impl Effects {
             }
         }
         Ok(())
+    }
+
+    /// A failure must not keep the spectra on the disk, which may be full. Without its hashes, a
+    /// deposit is asked about.
+    async fn keep_hashes(&self, withdrawn: &[Digest]) {
+        for &digest in withdrawn.iter().filter(|it| self.storage.library.holds(it)) {
+            let keep =
+                move |disk: &Storage| disk.withdrawn_hashes.keep_from(&disk.library, &digest);
+            if let Err(error) = self.storage.blocking(keep).await {
+                tracing::error!(%error, "cannot keep the spectrum hashes of a withdrawn deposit");
+            }
+        }
     }
 
     async fn erase_files(

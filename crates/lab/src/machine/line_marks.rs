@@ -37,14 +37,10 @@ pub enum Topic {
     Retired,
     /// The files that have had such a number, and so perhaps a receipt.
     Displaced,
-    /// The deposits for which these sources have got a receipt, though others were recorded.
-    StandsFor(Digest),
     /// Each time at which a curator has chosen to keep this deposit as its run's reading.
     Kept(Digest),
     /// Those of such times that came before this replacement was sent.
     Overrules(Digest),
-    /// The deposits whose run stated this start, which still lay in the future.
-    Start(i64),
     /// The versions of this deposit's context that a node has found to be lost.
     LostContext(Digest),
     /// The [changes of policy](super::policy_marks) that some node has saved.
@@ -68,7 +64,7 @@ impl Topic {
     pub fn with(self, note: Note) -> Digest {
         let (kind, subject) = match self {
             Topic::Retired => (3, Digest::default()),
-            Topic::StandsFor(sources) => (4, sources),
+            // Old ledgers have notes of the kinds 4 and 7, which mean nothing now.
             Topic::Kept(digest) => (5, digest),
             Topic::Overrules(digest) => (6, digest),
             Topic::LostContext(digest) => (25, digest),
@@ -77,7 +73,6 @@ impl Topic {
             Topic::LossFound => (50, Digest::default()),
             Topic::Displaced => (52, Digest::default()),
             Topic::LossEnded => (51, Digest::default()),
-            Topic::Start(time) => (7, blake3::hash(&time.to_le_bytes()).into()),
         };
         let mut mark =
             Digest::from(blake3::Hasher::new().update(&[kind]).update(&subject).finalize());

@@ -90,7 +90,7 @@ use self::loss_reporter::LossReporter;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;
-pub use self::recognition::{Recognised, ToCompare};
+pub use self::recognition::Recognised;
 pub use self::refusal::Refusal;
 use self::requests::admission::MAX_UNCOMMITTED;
 use self::requests::{Requests, comparison};
@@ -100,7 +100,10 @@ pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
 pub use self::sync_message::SyncMessage;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
-pub use self::verdict::{Candidate, Comparison, Doubt, Evidence, Objection, Verdict, judge_upload};
+pub use self::verdict::{
+    Comparison, Doubt, Evidence, Objection, Sender, Standing, Suspect, ToCompare, Upload, Verdict,
+    judge_upload,
+};
 
 /// What a node finds when it starts.
 #[derive(Default)]

@@ -200,10 +200,6 @@ impl Peers {
         self.all.iter().all(|peer| peer.settled >= ticket)
     }
 
-    pub fn are_all_settled_or_down(&self, ticket: Ticket) -> bool {
-        self.all.iter().all(|peer| peer.is_down || peer.settled >= ticket)
-    }
-
     pub fn note_release(&mut self, id: PeerId, is_030: bool) {
         self.all[id].is_030 = Some(is_030);
     }
@@ -214,10 +210,6 @@ impl Peers {
 
     pub fn has_one_of_030(&self) -> bool {
         self.all.iter().any(|peer| peer.is_030 == Some(true))
-    }
-
-    pub fn have_all_settled_once(&self) -> bool {
-        self.all.iter().all(|peer| peer.settled > Ticket::default())
     }
 
     /// Whether one that answered last time has yet to do so again.

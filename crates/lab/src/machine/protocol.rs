@@ -1,7 +1,5 @@
 //! What goes into the machine, and what comes out of it.
 
-use std::time::Duration;
-
 use context::{DepositContext, Field};
 use directory::{
     ContextVersion, DepositPage, DirectoryError, Era, Losses, NewDeposit, RecordBasis,
@@ -34,18 +32,6 @@ pub enum Request {
     MeanToReplace(Digest, ShortDigest, Option<u32>),
     /// Confirms that no replacement which was sent before may withdraw this deposit.
     Keep(Digest),
-    /// Saves that these sources get the receipt of a deposit that was made of others.
-    NoteSources {
-        sources: Digest,
-        deposit: Digest,
-    },
-    /// Saves that a deposit's run states a start in the future, by which a copy could pass for new.
-    NoteStart {
-        start: i64,
-        deposit: Digest,
-    },
-    /// Waits for so long at most, until each peer that answers has had no upload under way.
-    AwaitUploads(Duration),
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
     /// Numbers the files that are set aside at this node.

@@ -14,14 +14,11 @@ pub(super) const MAX_POLICY_NAMES: usize = 10 * MAX_POLICY_ENTRIES;
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error(
-        "this file is deposit {0}, which was retired permanently; to deposit the spectra again, \
-         change the file, for instance by compressing it"
+        "this file is deposit {0}, which was retired permanently; to publish its spectra all the \
+         same, under a new number, add --revive {0} (revive={0})"
     )]
     Retired(u32),
-    #[error(
-        "this file was withdrawn permanently; to deposit the spectra again, change the file, for \
-         instance by compressing it"
-    )]
+    #[error("this file was withdrawn permanently")]
     Withdrawn,
     #[error(
         "deposit {0} has replaced that deposit, and is still searched. To take the run back, run \
@@ -49,10 +46,6 @@ pub enum Refusal {
          Withdraw the one that you do not want"
     )]
     PassedOver { own: u32, rival: u32 },
-    #[error(
-        "another of the lab's nodes is taking a deposit, and this file may be a copy of it; try again"
-    )]
-    PeerIsSaving,
     #[error(
         "these files were sent to replace a deposit that has since been withdrawn or replaced, so \
          nothing was deposited; `spectramesh lab deposits` shows what the lab has now"

@@ -58,6 +58,10 @@ pub enum Message {
     FollowNotices,
     /// Empty if there has been none for a second.
     Notice(Option<Vec<u8>>),
+    /// "Send me the spectrum hashes of these withdrawn deposits." Answered by `Hashes` for each that
+    /// the node has, and then `End`. From version 17.
+    WantHashes(Vec<Digest>),
+    Hashes(Digest, Bytes),
 }
 
 impl Message {

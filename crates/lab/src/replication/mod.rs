@@ -4,3 +4,4 @@ pub mod budgets;
 pub mod link;
 pub mod notices;
 pub mod peer;
+pub mod withdrawn_hashes;

@@ -1,6 +1,6 @@
 //! Asking another node of the lab.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,12 +42,14 @@ pub struct Peer {
     name_key: Mutex<Option<NameKey>>,
     /// Since when every comparison has failed.
     failing_since: Mutex<Option<Instant>>,
+    /// The withdrawn deposits whose spectrum hashes it has said that it lacks.
+    pub(super) lacks_hashes: Mutex<HashSet<Digest>>,
 }
 
 impl Peer {
     pub fn at(address: &str, endpoint: &Endpoint, storage: &Arc<Storage>) -> Arc<Peer> {
         let (address, endpoint, storage) = (address.to_owned(), endpoint.clone(), storage.clone());
-        let (idle, offers, unanswered, name_key, failing_since) = Default::default();
+        let (idle, offers, unanswered, name_key, failing_since, lacks_hashes) = Default::default();
         Arc::new(Peer {
             address,
             endpoint,
@@ -57,6 +59,7 @@ impl Peer {
             unanswered,
             name_key,
             failing_since,
+            lacks_hashes,
         })
     }
 
@@ -89,14 +92,18 @@ impl Peer {
                 }
             }
         }
+        let mut link = self.dial().await?;
+        let answer = link.request(question).await?;
+        Ok((link, answer))
+    }
+
+    pub(super) async fn dial(&self) -> Result<PeerLink, LinkError> {
         let connection = self.endpoint.dial(&self.address, Service::Replication).await;
         let connection = connection.map_err(|error| match error {
             net::NetError::Revoked(peer) => LinkError::Revoked(peer),
             other => LinkError::connection(other),
         });
-        let mut link = PeerLink::new(connection?, self.endpoint.identity())?;
-        let answer = link.request(question).await?;
-        Ok((link, answer))
+        PeerLink::new(connection?, self.endpoint.identity())
     }
 
     /// Only for a link whose last exchange was finished.

@@ -9,6 +9,7 @@ pub mod old_machines;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
+pub mod withdrawn_hashes;
 pub mod write_watch;
 
 use std::fs;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use directory::{NewDeposit, Reading};
 use index::Index;
-use library::{Digest, INDEX_FOLDER, Library, Manifest};
+use library::{Digest, HashIndex, INDEX_FOLDER, Library, Manifest};
 use net::Endpoint;
 use spectra::LabId;
 use tokio::task::spawn_blocking;
@@ -28,6 +29,7 @@ use self::disk_watch::{DiskHangs, DiskWatch};
 use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
 use self::policy_file::PolicyFile;
+use self::withdrawn_hashes::WithdrawnHashes;
 use crate::config::LabConfig;
 use crate::memory::MemoryWatch;
 use crate::niceness;
@@ -42,6 +44,11 @@ pub struct Storage {
     pub policy_file: PolicyFile,
     pub read_alike: read_alike::ReadAlike,
     pub old_machines: old_machines::OldMachines,
+    pub withdrawn_hashes: WithdrawnHashes,
+    /// Of the deposits in the log. It is built when a curator's command first needs it.
+    pub held_index: HashIndex,
+    /// Of the withdrawn ones, in which every upload is looked up.
+    pub withdrawn_index: HashIndex,
     pub watch: DiskWatch,
     pub writes: write_watch::WriteWatch,
     pub space: Arc<SpaceWatch>,
@@ -87,6 +94,8 @@ impl Storage {
                 tracing::warn!(?path, %error, "cannot read the keys of earlier contexts");
             }
         }
+        let withdrawn_hashes = WithdrawnHashes::open(data_dir, &policy_file.path)
+            .context("cannot list the spectrum hashes of the withdrawn deposits")?;
         Ok(Storage {
             library,
             names,
@@ -94,6 +103,9 @@ impl Storage {
             policy_file,
             read_alike: read_alike::ReadAlike::open(data_dir),
             old_machines: old_machines::OldMachines::open(data_dir, endpoint.config()),
+            withdrawn_hashes,
+            held_index: HashIndex::in_folder(data_dir.join("hashes/held")),
+            withdrawn_index: HashIndex::in_folder(data_dir.join("hashes/withdrawn")),
             watch: DiskWatch::default(),
             writes: Default::default(),
             space: Arc::default(),

@@ -158,49 +158,23 @@ fn manifest_in(payload: &[u8], version: u8) -> Result<Manifest, Error> {
 /// Skips the blocks, and so does not show that they are sound.
 pub fn read_manifest(mut file: impl Read + Seek, digest: &Digest) -> Result<Manifest, Error> {
     let version = read_header(&mut file, digest)?;
-    let (place, mut payload) = (skip_blocks(&mut file)?.len() as u64 + 1, Vec::new());
+    let (place, mut payload) = (skip_blocks(&mut file)? + 1, Vec::new());
     read_frame(&mut file, digest, place, &mut payload)?;
     manifest_in(&payload, version)
 }
 
-/// Goes from the first block to the frame after the last, and gives the offset of each.
-fn skip_blocks(file: &mut (impl Read + Seek)) -> Result<Vec<u64>, Error> {
-    let (mut offsets, mut offset) = (Vec::new(), file.stream_position()?);
+/// Goes from the first block to the frame after the last, and counts them.
+fn skip_blocks(file: &mut (impl Read + Seek)) -> Result<u64, Error> {
+    let (mut blocks, mut head) = (0, [0; 5]);
     loop {
-        let mut head = [0; 5];
         read_exact(file, &mut head)?;
         let [BLOCK, length @ ..] = head else {
-            file.seek(SeekFrom::Start(offset))?;
-            return Ok(offsets);
+            file.seek(SeekFrom::Current(-(head.len() as i64)))?;
+            return Ok(blocks);
         };
-        offsets.push(offset);
-        offset = file.seek(SeekFrom::Current(i64::from(u32::from_le_bytes(length)) + 4))?;
+        file.seek(SeekFrom::Current(i64::from(u32::from_le_bytes(length)) + 4))?;
+        blocks += 1;
     }
-}
-
-/// Entries from all over the file: up to `entries` from each of up to `blocks`, evenly spaced.
-pub fn sample(
-    mut file: impl Read + Seek,
-    digest: &Digest,
-    (blocks, entries): (usize, usize),
-) -> Result<Vec<Entry>, Error> {
-    read_header(&mut file, digest)?;
-    let (offsets, mut payload, mut sample) = (skip_blocks(&mut file)?, Vec::new(), Vec::new());
-    for nth in evenly_spaced(blocks, offsets.len()) {
-        file.seek(SeekFrom::Start(offsets[nth]))?;
-        read_frame(&mut file, digest, nth as u64 + 1, &mut payload)?;
-        let mut all = Vec::new();
-        block::decode(&payload, &mut |entry: &Entry| all.push(entry.clone()))
-            .ok_or(Damage::Corrupt)?;
-        sample.extend(evenly_spaced(entries, all.len()).map(|place| all[place].clone()));
-    }
-    Ok(sample)
-}
-
-/// Up to so `many` places among `count`, from the first to the last.
-fn evenly_spaced(many: usize, count: usize) -> impl Iterator<Item = usize> {
-    let many = many.min(count);
-    (0..many).map(move |nth| nth * (count - 1) / (many - 1).max(1))
 }
 
 /// Gives the file's format.

@@ -26,6 +26,10 @@ pub struct Arguments {
     /// Do not deposit them, and do not ask again. You can still approve them later, by name.
     #[arg(long, requires = "chosen")]
     decline: bool,
+    /// Approve them, and hold no later file merely because it may be one of the deposits whose
+    /// spectra the lab no longer knows.
+    #[arg(long, requires = "chosen", conflicts_with = "decline")]
+    waive: bool,
     /// The --state of `lab watch`, if it has one.
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
@@ -37,7 +41,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { folder, files, all, decline, state, confirmation, json } = arguments;
+    let Arguments { folder, files, all, decline, waive, state, confirmation, json } = arguments;
     let state = state_of(&folder, state)?;
     let mut questions = Questions::open(&state)?;
     let chosen = match all {
@@ -51,7 +55,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             chosen.iter().for_each(|(name, it)| eprintln!("{}", describe(name, it, None)));
             confirmation.ask("Deposit all of these?")?;
         }
-        let answer = if decline { Answer::Declined } else { Answer::Approved };
+        let approval = if waive { Answer::Waived } else { Answer::Approved };
+        let answer = if decline { Answer::Declined } else { approval };
         let doubts = Vec::from_iter(chosen.iter().map(|(_, question)| &question.doubt));
         questions.add_answers(answer, &doubts)?;
         questions.read_answers()?;
@@ -115,7 +120,7 @@ fn find<'a>(questions: &'a Questions, file: &Path) -> anyhow::Result<(&'a String
 fn describe(name: &str, question: &Question, answer: Option<Answer>) -> String {
     let status = match answer {
         None => "held",
-        Some(Answer::Approved) => "approved",
+        Some(Answer::Approved | Answer::Waived) => "approved",
         Some(Answer::Declined) => "declined",
     };
     let table = question.table.as_ref().map_or(String::new(), |table| format!(" with {table}"));

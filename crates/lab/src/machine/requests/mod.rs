@@ -11,7 +11,6 @@ mod confirmation;
 pub mod context_change;
 mod context_choice;
 mod keeping;
-mod peer_uploads;
 pub mod policy_change;
 mod removal;
 mod settlement;
@@ -23,12 +22,10 @@ use self::commit::Commit;
 use self::comparison::Comparison;
 use self::context_change::ContextChange;
 use self::keeping::Keeping;
-use self::peer_uploads::PeerUploads;
 use self::policy_change::{PolicyCatchUp, PolicyChange, PolicyRecording};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
 use super::line_keeper::mean_to_replace;
-use super::line_marks::{Topic, note_of};
 use super::protocol::{Action, Request, RequestId, Response};
 use super::refusal::Refusal;
 use super::rounds::Ticket;
@@ -40,7 +37,6 @@ enum Progress {
     Adoption(Adoption),
     Marking(Ticket),
     Refused(Refusal),
-    PeerUploads(PeerUploads),
     Keeping(Keeping),
     Commit(Commit),
     CatchUp(CatchUp),
@@ -51,11 +47,6 @@ enum Progress {
     PolicyRecording(PolicyRecording),
     Comparison(Box<Comparison>),
     ContextChange(ContextChange),
-}
-
-fn note(topic: Topic, deposit: library::Digest, services: &mut Services) -> Progress {
-    services.inventory.ledger_mut().note(topic, note_of(&deposit));
-    Progress::Marking(services.saver.ticket(services.inventory.ledger()))
 }
 
 #[derive(Default)]
@@ -85,13 +76,6 @@ impl Requests {
                 }
             }
             Request::Keep(digest) => Progress::Keeping(Keeping::begin(digest, services, turn)),
-            Request::NoteSources { sources, deposit } => {
-                note(Topic::StandsFor(sources), deposit, services)
-            }
-            Request::NoteStart { start, deposit } => note(Topic::Start(start), deposit, services),
-            Request::AwaitUploads(patience) => {
-                Progress::PeerUploads(PeerUploads::begin(patience, services, turn))
-            }
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
             Request::CatchUp => Progress::CatchUp(CatchUp::begin(services, turn)),
             Request::Withdraw(deposit) => {
@@ -143,7 +127,6 @@ impl Requests {
                 Progress::Marking(saved) => (services.saver.outcome(*saved))
                     .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
                 Progress::Refused(refusal) => Some(Err(refusal.clone())),
-                Progress::PeerUploads(uploads) => uploads.step(services, turn).map(done),
                 Progress::Keeping(keeping) => keeping.step(services, turn).map(done),
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))

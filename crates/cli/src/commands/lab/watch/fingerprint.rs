@@ -1,12 +1,13 @@
-//! The mark of a run's peaks, which a copy keeps whatever a search finds in it.
+//! A run's scans in brief, by which the watcher knows a copy even if the lab has forgotten the run.
 //!
-//! A fingerprint is a min-hash sketch: the smallest of the spectra's [coarse marks](formats::marks::coarse).
+//! A fingerprint is a min-hash sketch: the smallest of the spectra's [coarse hashes](coarse_hash).
 //! A hash has 32 bits and stands for about 100, so no spectrum can be recovered from it.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::bail;
+use library::spectrum_hashes::{coarse_hash, show_a_copy};
 use serde::{Deserialize, Serialize};
 use spectra::Spectrum;
 
@@ -33,7 +34,7 @@ impl Fingerprint {
     }
 
     fn add(&mut self, spectrum: &Spectrum) {
-        self.hashes.extend(formats::marks::coarse(spectrum).map(|mark| mark as u32));
+        self.hashes.extend(coarse_hash(spectrum).map(|hash| hash as u32));
         if self.hashes.len() > MOST_HASHES {
             self.hashes.pop_last();
         }
@@ -46,7 +47,7 @@ impl Fingerprint {
         let limit = limit(self).min(limit(other));
         let [ours, theirs] = [self, other].map(|it| it.hashes.range(..=limit).count());
         let shared = self.hashes.intersection(&other.hashes).count();
-        formats::marks::show_a_copy(shared, ours.min(theirs))
+        show_a_copy(shared, ours.min(theirs))
     }
 }
 

@@ -29,7 +29,7 @@ use self::agenda::Agenda;
 use self::folder::{Content, Folder};
 use self::marks::{digest_of, run_of};
 use self::pairing::{Candidate, Step};
-use self::questions::{Answer, Question, Questions, name_of};
+use self::questions::{Answer, Question, Questions, Risk, name_of};
 use self::sending::{Failure, Outcome};
 use self::sheet::Sheet;
 pub use self::state::FILE_PREFIX;
@@ -172,10 +172,13 @@ impl Watcher {
         let questions = &mut self.questions;
         questions.drop_outdated(&stamps.collect())?;
         questions.read_answers()?;
+        let has_waived = std::mem::take(&mut questions.has_waived);
         self.agenda.reopen(|step| {
             let Step::Deposit(candidate) = step else { return false };
             let question = questions.held.get(&name_of(&candidate.spectra));
-            question.is_some_and(|it| questions.answer_to(&it.doubt) == Some(Answer::Approved))
+            // A waiver may have ended the question, too.
+            let is_waived = |it: &Question| has_waived && it.doubt.risk == Risk::MayBeGone;
+            question.is_some_and(|it| questions.is_approved(&it.doubt) || is_waived(it))
         });
         Ok(())
     }

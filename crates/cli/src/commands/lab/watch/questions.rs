@@ -28,10 +28,12 @@ pub struct Doubt {
 }
 
 /// An approval of one covers those before it.
-#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Risk {
     MayBeGone,
     MayRepeat,
+    /// It would publish scans that were withdrawn.
+    Revives,
     /// An earlier deposit would be withdrawn for it.
     Replaces,
 }
@@ -49,6 +51,8 @@ pub struct Question {
 #[serde(rename_all = "lowercase")]
 pub enum Answer {
     Approved,
+    /// Approved, and no later file is held merely for the deposits that are gone by now.
+    Waived,
     Declined,
 }
 
@@ -56,13 +60,15 @@ pub struct Questions {
     state: PathBuf,
     /// By the name of the file of spectra.
     pub held: BTreeMap<String, Question>,
+    /// A file has been saved with a waiver, and the other questions have not been looked at since.
+    pub has_waived: bool,
     answers: HashMap<Digest, (Answer, Doubt)>,
 }
 
 impl Questions {
     pub fn open(state: &Path) -> anyhow::Result<Self> {
-        let (held, answers) = Default::default();
-        let mut questions = Self { state: state.to_owned(), held, answers };
+        let (held, has_waived, answers) = Default::default();
+        let mut questions = Self { state: state.to_owned(), held, has_waived, answers };
         // The watcher asks again what a damaged file has lost.
         let text = questions.read(HELD)?.unwrap_or_default();
         questions.held = serde_json::from_str(&text).unwrap_or_default();
@@ -74,6 +80,10 @@ impl Questions {
         let (answer, asked) = self.answers.get(&doubt.digest)?;
         let is_covered = asked.gone_at == doubt.gone_at && asked.risk >= doubt.risk;
         (*answer == Answer::Declined || is_covered).then_some(*answer)
+    }
+
+    pub fn is_approved(&self, doubt: &Doubt) -> bool {
+        self.answer_to(doubt).is_some_and(|answer| answer != Answer::Declined)
     }
 
     pub fn read_answers(&mut self) -> anyhow::Result<()> {

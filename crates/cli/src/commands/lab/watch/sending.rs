@@ -11,14 +11,11 @@ use time::OffsetDateTime;
 use super::fingerprint::Fingerprint;
 use super::marks::{self, Digest};
 use super::pairing::Candidate;
-use super::questions::{Answer, Doubt, Questions, Risk};
+use super::questions::{Answer, Doubt, Questions, Risk, name_of};
 use super::rule::{Offer, Verdict, judge, weigh};
 use super::sheet::Sheet;
 use super::state::State;
-use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, measured_at, question};
-
-const MAY_BE_GONE: &str =
-    "the lab has withdrawn or lost a deposit, and nothing shows that this is no copy of it";
+use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, question};
 
 /// At the files and the answers, while a file is being sent.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -60,11 +57,10 @@ pub async fn deposit(
     let Some(read) = read.filter(|_| is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (offer, marks, peaks, mut prepared) = read?;
+    let (offer, marks, peaks, prepared) = read?;
     state.memory.note_peaks(&candidate.contents[0], peaks);
     marks.iter().for_each(|mark| _ = state.memory.link(&offer.digest, mark));
     let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
-    prepared.seen = state.seen.clone();
     // The lab may have kept the watcher waiting.
     if !is_unchanged() {
         return Ok(Outcome::Changed);
@@ -74,25 +70,25 @@ pub async fn deposit(
     let (digest, gone_at) = (offer.digest.clone(), state.memory.gone_at);
     let doubt = |risk| Doubt { digest: digest.clone(), gone_at, risk };
     let hold = |risk, reason| {
-        let is_approved = questions.answer_to(&doubt(risk)) == Some(Answer::Approved);
-        (!is_approved).then(|| Outcome::Held(doubt(risk), reason))
+        (!questions.is_approved(&doubt(risk))).then(|| Outcome::Held(doubt(risk), reason))
     };
-    let is_declined = questions.answer_to(&doubt(Risk::MayBeGone)) == Some(Answer::Declined);
-    let unsent = match judge(&offer, &state.memory, &list, now()) {
+    let given = questions.answer_to(&doubt(Risk::MayBeGone));
+    let (is_declined, waive) = (given == Some(Answer::Declined), given == Some(Answer::Waived));
+    let unsent = match judge(&offer, &state.memory, &list) {
         Verdict::Withdrawn => {
             Some(Outcome::Left("its deposit was withdrawn, replaced or retired".into()))
         }
         Verdict::Saved(number) => Some(Outcome::Left(format!(
             "its run is deposit {number} already, which was made with other flags or by an earlier release"
         ))),
-        Verdict::MayRepeat(earlier) => hold(
-            Risk::MayRepeat,
-            format!(
-                "by its names, its spectra or its peptides, it may be the same run as {earlier}"
-            ),
-        ),
-        Verdict::MayBeGone => hold(Risk::MayBeGone, MAY_BE_GONE.into()),
-        Verdict::Send if is_declined => hold(Risk::MayBeGone, "it was declined".into()),
+        Verdict::Hold(risk, reason) => hold(risk, reason),
+        // The question stays as it was asked, for an approval after all.
+        Verdict::Send if is_declined => match questions.held.get(&name_of(&candidate.spectra)) {
+            Some(it) if it.doubt.digest == digest => {
+                Some(Outcome::Held(it.doubt.clone(), it.reason.clone()))
+            }
+            _ => hold(Risk::MayBeGone, "it was declined".into()),
+        },
         Verdict::Send => None,
     };
     if let Some(outcome) = unsent {
@@ -101,14 +97,15 @@ pub async fn deposit(
 
     // A new one may be saved without a receipt.
     if list.deposits.iter().all(|record| record.digest != digest) {
-        state.memory.unanswered.insert(digest.clone(), Some(list.era));
+        state.memory.unanswered.insert(digest.clone(), Some(list.era.clone()));
         state.sync().map_err(Failure::Passing)?;
     }
     let sending = async {
         let answer = prepared.send(lab, &api::Answer::default()).await;
         let Some(asked) = answer.as_ref().err().and_then(question) else { return (answer, None) };
-        match weigh(asked, &state.memory).and_then(|(risk, reason)| hold(risk, reason)) {
-            None => (prepared.send(lab, &asked.yes()).await, None),
+        let (risk, reason) = weigh(asked);
+        match hold(risk, reason) {
+            None => (prepared.send(lab, &api::Answer { waive, ..asked.yes() }).await, None),
             held => (answer, held),
         }
     };
@@ -123,7 +120,8 @@ pub async fn deposit(
         () = taking_back => return Ok(Outcome::Changed),
         sent = sending => sent,
     };
-    if answer.as_ref().is_err_and(is_outdated) {
+    // The lab has found more since the curator's answer was sent.
+    if held.is_none() && answer.as_ref().is_err_and(|error| question(error).is_some()) {
         return Ok(Outcome::Changed);
     }
     let answer = answer.map_err(Failure::from);
@@ -133,14 +131,12 @@ pub async fn deposit(
     if let Ok(receipt) = &answer {
         marks.iter().for_each(|mark| _ = state.memory.link(&receipt.digest, mark));
         state.memory.note_saved(&receipt.lab, &receipt.digest);
+        let waived = Vec::from_iter(state.memory.unknown_to(&list).filter(|_| waive).cloned());
+        state.memory.waived.extend(waived);
+        questions.has_waived |= waive;
     }
     state.sync().map_err(Failure::Passing)?;
     held.map_or(answer.map(Outcome::Saved), Ok)
-}
-
-/// Whether the lab has withdrawn something since it was [heard](hear_lab).
-fn is_outdated(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(client::Error::Rejected(problem)) if problem.status == 412)
 }
 
 /// Notes what the lab has, and what it has withdrawn or forgotten.
@@ -152,27 +148,20 @@ pub async fn hear_lab(lab: &Lab, state: &mut State) -> anyhow::Result<DepositLis
     };
     let list = lab.confirmed_deposits().await?;
     state.sync()?;
-    // A slow clock would let an older run pass for one that was measured after the withdrawal.
-    state.memory.note_list(&list, now().max(removals.as_ref().map_or(0, |it| it.now)));
+    state.memory.note_list(&list, OffsetDateTime::now_utc().unix_timestamp());
     state.sync()?;
     state.seen = removals.map(|it| it.tag);
     Ok(list)
-}
-
-fn now() -> i64 {
-    OffsetDateTime::now_utc().unix_timestamp()
 }
 
 /// Nothing is read from the folder after this, however long the lab makes the upload wait.
 fn read(
     candidate: &Candidate,
     selection: &Selection,
-) -> anyhow::Result<(Offer, Vec<Digest>, Fingerprint, Prepared)> {
+) -> anyhow::Result<(Offer, [Digest; 2], Fingerprint, Prepared)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
     let mut prepared = selection.prepare(spectra, table)?;
-    // Only the lab knows the spectra of what was deposited by hand, or from another folder.
     prepared.only_new = true;
-    prepared.measured_at = measured_at(spectra)?;
     // A run with a table has been rewritten into a temporary file already.
     if table.is_none() {
         let file = &mut prepared.file;
@@ -187,9 +176,8 @@ fn read(
     }
     let content = &candidate.contents[0];
     let files = marks::of_files(content, candidate.contents.get(1));
-    let peptides = marks::of_library(&prepared.file, &spectra.to_string_lossy())?;
-    let marks = peptides.into_iter().chain([content.clone(), files.clone()]).collect();
-    let offer = Offer { digest: prepared.digest()?, files, measured_at: prepared.measured_at };
+    let marks = [content.clone(), files.clone()];
+    let offer = Offer { digest: prepared.digest()?, files };
     Ok((offer, marks, Fingerprint::of(spectra)?, prepared))
 }
 

@@ -7,7 +7,6 @@ use super::super::state::State;
 use super::*;
 
 const NOW: i64 = 1_800_000_000;
-const DAY: i64 = 24 * 3600;
 
 /// Each deposit is its digest, and a `-` in front means that it is withdrawn.
 fn list_of(era: &str, deposits: &[&str]) -> DepositList {
@@ -18,7 +17,7 @@ fn list_of(era: &str, deposits: &[&str]) -> DepositList {
         ..Default::default()
     };
     let deposits = (1..).zip(deposits).map(record).collect();
-    DepositList { era: era.into(), deposits, ..Default::default() }
+    DepositList { era: era.into(), deposits, knows_withdrawn_scans: true, ..Default::default() }
 }
 
 /// On the deposit `digest`, made of a file with this name and content and a table.
@@ -32,46 +31,55 @@ fn verdict(
     memory.link(&content, &digest_of(name));
     [&content, &files].into_iter().for_each(|mark| _ = memory.link(&digest, mark));
     memory.note_list(list, NOW);
-    judge(&Offer { digest, files, measured_at: None }, memory, list, NOW)
+    judge(&Offer { digest, files }, memory, list)
 }
 
-fn may_repeat(what: &str) -> Verdict {
-    Verdict::MayRepeat(what.into())
+/// The risk, if the file is held with these words.
+fn held(verdict: Verdict, words: &str) -> Option<Risk> {
+    match verdict {
+        Verdict::Hold(risk, reason) if reason.contains(words) => Some(risk),
+        _ => None,
+    }
 }
 
 #[test]
-fn a_file_is_held_if_any_chain_of_marks_leads_to_a_deposit() {
+fn a_file_is_held_if_any_chain_of_marks_leads_to_a_withdrawn_deposit() {
+    let mut memory = Memory::default();
+    verdict(&mut memory, &list_of("", &[]), ["1", "x", "run", "rows"]);
+    let mut on = |files| verdict(&mut memory, &list_of("", &["-1"]), files);
+    assert_eq!(on(["other flags", "renamed", "run", "rows"]), Verdict::Withdrawn);
+    for files in [
+        ["2", "x", "run", "better rows"],
+        ["3", "renamed", "converted", "rows"],
+        ["3", "renamed again", "converted", "rows"],
+    ] {
+        assert_eq!(held(on(files), "deposit 1 (WITHDRAWN"), Some(Risk::Revives));
+    }
+    assert_eq!(on(["5", "y", "another run", "rows"]), Verdict::Send);
+}
+
+#[test]
+fn a_file_is_held_if_it_has_or_had_the_name_of_a_live_deposit() {
     let (mut memory, mut list) = (Memory::default(), list_of("", &["1", "by hand"]));
     list.deposits[1].name = "Old.mzML.gz".into();
     let mut on = |files| verdict(&mut memory, &list, files);
     assert_eq!(on(["1", "x", "run", "rows"]), Verdict::Send);
     assert_eq!(on(["other flags", "renamed", "run", "rows"]), Verdict::Saved(1));
-    assert_eq!(on(["2", "x", "run", "better rows"]), may_repeat("deposit 1"));
-    assert_eq!(on(["3", "renamed", "converted", "rows"]), may_repeat("deposit 1"));
-    assert_eq!(on(["3", "renamed again", "converted", "rows"]), may_repeat("deposit 1"));
-    assert_eq!(on(["4", "old", "new", "rows"]), may_repeat("deposit 2"));
-    assert_eq!(on(["5", "y", "another run", "rows"]), Verdict::Send);
+    assert_eq!(
+        held(on(["2", "renamed", "picked anew", "rows"]), "deposit 1"),
+        Some(Risk::MayRepeat)
+    );
+    assert_eq!(on(["3", "y", "another run", "rows"]), Verdict::Send);
+    assert_eq!(held(on(["4", "old", "new", "rows"]), "deposit 2"), Some(Risk::MayRepeat));
 }
 
 #[test]
-fn after_a_withdrawal_only_a_run_that_was_measured_a_day_later_passes() {
-    let (mut memory, list) = (Memory::default(), list_of("", &["-1"]));
-    memory.note_list(&list, NOW - 3 * DAY);
-    memory.note_list(&list, NOW);
-    memory.link(&"1".into(), &"copy".into());
-    let on = |digest: &str, measured_at| {
-        judge(
-            &Offer { digest: digest.into(), files: String::new(), measured_at },
-            &memory,
-            &list,
-            NOW,
-        )
-    };
-    assert_eq!(on("new", Some(NOW - DAY)), Verdict::Send);
-    for time in [None, Some(NOW - 2 * DAY - 1), Some(NOW + DAY)] {
-        assert_eq!(on("new", time), Verdict::MayBeGone);
-    }
-    assert_eq!(on("copy", Some(NOW - DAY)), may_repeat("deposit 1 (WITHDRAWN or retired)"));
+fn a_withdrawal_at_a_lab_that_keeps_no_hashes_holds_every_file_until_it_is_waived() {
+    let (mut memory, new) = (Memory::default(), ["2", "x", "run", "rows"]);
+    let list = DepositList { knows_withdrawn_scans: false, ..list_of("", &["-1"]) };
+    assert_eq!(held(verdict(&mut memory, &list, new), "--waive"), Some(Risk::MayBeGone));
+    memory.waived.insert("1".into());
+    assert_eq!(verdict(&mut memory, &list, new), Verdict::Send);
 }
 
 #[test]
@@ -80,12 +88,8 @@ fn an_upload_without_an_answer_is_sent_again_only_while_nothing_can_have_been_fo
     memory.unanswered.insert("1".into(), Some("a".into()));
     let mut on = |era, deposits, files| verdict(&mut memory, &list_of(era, deposits), files);
     assert_eq!(on("a", &[], first), Verdict::Send);
-    assert_eq!(
-        on("a", &[], ["2", "x", "run", "spare"]),
-        may_repeat("an upload that the lab may yet save")
-    );
-    assert!(matches!(on("b", &[], first), Verdict::MayRepeat(it) if it.contains("forgotten")));
-    assert_eq!(on("b", &[], ["3", "y", "other", "rows"]), Verdict::MayBeGone);
+    assert_eq!(held(on("b", &[], first), "forgotten"), Some(Risk::Revives));
+    assert_eq!(held(on("b", &[], ["3", "y", "other", "rows"]), ""), Some(Risk::MayBeGone));
     assert_eq!(on("b", &["1"], ["3", "y", "other", "rows"]), Verdict::Send);
 }
 
@@ -108,7 +112,8 @@ fn a_forgotten_deposit_counts_although_it_was_made_by_hand() {
     let mut memory = Memory::default();
     memory.note_list(&list_of("a", &["by hand"]), NOW);
     let copy = ["2", "x", "run", "rows"];
-    assert_eq!(verdict(&mut memory, &list_of("restored", &[]), copy), Verdict::MayBeGone);
+    let verdict = verdict(&mut memory, &list_of("restored", &[]), copy);
+    assert_eq!(held(verdict, ""), Some(Risk::MayBeGone));
 }
 
 #[test]
@@ -143,13 +148,11 @@ fn opened(state: &serde_json::Value) -> Memory {
 fn a_file_of_version_1_still_knows_its_runs() {
     let sent = json!({"run": ["1"], digest_of("x"): ["1"], digest_of("y"): ["2"]});
     let mut memory = opened(&json!({"version": 1, "sent": sent, "withdrawn": ["2"]}));
-    let mut on = |files| verdict(&mut memory, &list_of("", &["1"]), files);
-    assert_eq!(on(["1", "x", "run", "rows"]), Verdict::Send);
-    assert_eq!(on(["3", "renamed", "run", "spare"]), may_repeat("deposit 1"));
-    assert_eq!(on(["4", "x", "converted", "rows"]), may_repeat("deposit 1"));
-    assert!(
-        matches!(on(["5", "y", "other", "rows"]), Verdict::MayRepeat(it) if it.contains("WITHDRAWN"))
-    );
+    let mut on = |files| verdict(&mut memory, &list_of("", &["-1"]), files);
+    for files in [["3", "renamed", "run", "spare"], ["4", "x", "converted", "rows"]] {
+        assert_eq!(held(on(files), "deposit 1"), Some(Risk::Revives));
+    }
+    assert_eq!(held(on(["5", "y", "other", "rows"]), "forgotten"), Some(Risk::Revives));
 }
 
 #[test]
@@ -164,12 +167,13 @@ fn a_file_of_version_4_still_knows_its_sources_neighbours_and_uploads() {
     }));
     let peaks = serde_json::from_value(json!({"hashes": [7, 8]})).unwrap();
     memory.note_peaks(&"same peaks".into(), peaks);
-    let mut on = |files| verdict(&mut memory, &list_of("now", &["1"]), files);
-    assert_eq!(on(["read anew", "a", "a", "rows"]), Verdict::Saved(1));
-    assert_eq!(on(["5", "renamed", "copy", "rows"]), may_repeat("deposit 1"));
-    assert_eq!(on(["9", "new name", "same peaks", "other rows"]), may_repeat("deposit 1"));
-    assert_eq!(on(["6", "b", "b", "rows"]), Verdict::Withdrawn);
+    let mut on = |first, files| verdict(&mut memory, &list_of("now", &[first]), files);
+    assert_eq!(on("1", ["read anew", "a", "a", "rows"]), Verdict::Saved(1));
+    for files in [["5", "renamed", "copy", "rows"], ["9", "new name", "same peaks", "other rows"]] {
+        assert_eq!(held(on("-1", files), "deposit 1"), Some(Risk::Revives));
+    }
+    assert_eq!(on("-1", ["6", "b", "b", "rows"]), Verdict::Withdrawn);
     for files in [["7", "c", "c", "rows"], ["8", "d", "d", "rows"]] {
-        assert!(matches!(on(files), Verdict::MayRepeat(it) if it.contains("forgotten")));
+        assert_eq!(held(on("-1", files), "forgotten"), Some(Risk::Revives));
     }
 }

@@ -1,5 +1,4 @@
-//! What the watcher has seen and sent. A lab erases all that could link a withdrawn deposit to a
-//! copy of its run, so the links are kept here. The file holds only digests.
+//! What the watcher has seen and sent, which outlasts a restore of the lab. The file holds only digests.
 
 mod earlier;
 
@@ -38,6 +37,9 @@ pub struct Memory {
     pub gone: BTreeSet<Digest>,
     /// When the latest of those was noticed, in seconds since 1970. It never stays the same.
     pub gone_at: i64,
+    /// Those of the gone for whose sake the curator wants no unrelated file held.
+    #[serde(default)]
+    pub waived: BTreeSet<Digest>,
 }
 
 impl Memory {
@@ -69,6 +71,13 @@ impl Memory {
             }
         }
         kin
+    }
+
+    /// What is gone, and may be any file, since the lab with this `list` will not ask about it.
+    pub fn unknown_to<'a>(&'a self, list: &'a DepositList) -> impl Iterator<Item = &'a Digest> {
+        let listed = list.deposits.iter().map(|it| &it.digest).chain(&list.withdrawn_files);
+        let known = BTreeSet::from_iter(listed.filter(|_| list.knows_withdrawn_scans));
+        self.gone.difference(&self.waived).filter(move |it| !known.contains(it))
     }
 
     pub fn note_saved(&mut self, lab: &str, deposit: &Digest) {
@@ -110,6 +119,7 @@ impl Memory {
         }
         self.fingerprints.extend(stored.fingerprints);
         self.withdrawn.extend(stored.withdrawn);
+        self.waived.extend(stored.waived);
         if stored.gone_at > self.gone_at {
             (self.gone, self.gone_at) = (stored.gone, stored.gone_at);
         }

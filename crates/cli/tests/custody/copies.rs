@@ -1,0 +1,198 @@
+//! A lab knows the scans that it has or has withdrawn, in whatever file they come.
+
+use std::process::Output;
+
+use crate::lab::*;
+
+async fn deposit(curator: &Curator, bytes: &[u8], flags: &str) -> Output {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("a.mgf"), bytes).unwrap();
+    let mut command = curator.command(&format!("deposit a.mgf{flags}"));
+    command.current_dir(&folder).output().await.unwrap()
+}
+
+fn mgf(entries: impl Iterator<Item = spectra::Entry>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    entries.for_each(|entry| formats::mgf::write_entry(&mut bytes, &entry).unwrap());
+    bytes
+}
+
+/// A new library, with one scan of `file(seed)` among its own.
+fn with_one_scan_of(seed: u32, own: u32) -> Vec<u8> {
+    let mut scan = entries(seed).swap_remove(31);
+    scan.spectrum.precursor_mz += 0.001;
+    mgf(entries(own).into_iter().chain([scan]))
+}
+
+/// By plain HTTP, until the lab decides. Gives the number, or the words of a 409.
+async fn post(curator: &Curator, bytes: &[u8], answer: &str) -> Result<u32, String> {
+    let query = format!("name=a.mgf{answer}");
+    let reply = eventually(async || match curator.post(&query, bytes.to_vec()).await {
+        Ok(reply) if reply.status != 503 => Ok(reply),
+        outcome => Err(format!("{outcome:?}")),
+    });
+    match reply.await {
+        reply if reply.status == 409 => Err(problem(&reply)),
+        reply => Ok(serde_json::from_slice::<api::DepositReceipt>(&reply.body).unwrap().deposit),
+    }
+}
+
+async fn assert_barred_by(number: u32, curator: &Curator, bytes: &[u8]) {
+    let words = post(curator, bytes, "").await.unwrap_err();
+    assert!(words.contains(&format!("revive={number}")), "{words}");
+}
+
+async fn await_erased(lab: &Lab, node: &str, seed: u32) {
+    let path = log_file(&lab.data(node), &file(seed));
+    eventually(async || (!path.exists()).then_some(()).ok_or("it is not erased".to_owned())).await;
+}
+
+/// Removes the node's copies of the withdrawn deposits' hashes, as if 0.4.0 had erased those.
+fn lose_hashes(lab: &mut Lab, node: &str) {
+    lab.mesh.kill(node);
+    let mut folders = vec![lab.data(node).ancestors().nth(2).unwrap().to_owned()];
+    while let Some(folder) = folders.pop() {
+        let inner = std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        for path in inner.filter(|it| it.is_dir()) {
+            match path.to_string_lossy().ends_with("withdrawn-hashes") {
+                true => std::fs::remove_dir_all(path).unwrap(),
+                false => folders.push(path),
+            }
+        }
+    }
+    lab.mesh.restart(node).unwrap();
+}
+
+#[tokio::test]
+async fn the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is_not() {
+    let lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    assert_eq!(curator.deposit(1).await, 1);
+    assert_eq!(curator.deposit(2).await, 2);
+    assert!(!lab.data(LAB).join("hashes").exists(), "only a command needs the index");
+    let (padded, reversed) = ([&file(1)[..], b"\n"].concat(), mgf(entries(1).into_iter().rev()));
+    for copy in [&padded, &reversed, &with_one_scan_of(1, 9)] {
+        let output = deposit(&curator, copy, "").await;
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("--beside 1 "), "{output:?}");
+    }
+    assert_eq!(curator.list().await.deposits.len(), 2);
+
+    for (bytes, flags) in [(&file(1), ""), (&file(3), ""), (&reversed, " --beside 1")] {
+        let output = deposit(&curator, bytes, flags).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_eq!(curator.save("name=a.mgf", padded).await.deposit, 5);
+}
+
+#[tokio::test]
+async fn no_scan_of_a_withdrawn_deposit_comes_back_unless_it_is_revived_or_replaced() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, copy) = (lab.curator(LAB), with_one_scan_of(1, 9));
+    curator.deposit(1).await;
+    curator.client().withdraw(1, None).await.unwrap();
+    assert_barred_by(1, &curator, &copy).await;
+    await_erased(&lab, LAB, 1).await;
+    lab.reboot(LAB, wipe);
+    for bytes in [&copy, &file(1)] {
+        assert_barred_by(1, &curator, bytes).await;
+    }
+    for answer in ["&new=true", "&waive=true", "&beside=1", "&revive=2", "&replace=known"] {
+        assert!(post(&curator, &copy, answer).await.is_err(), "{answer}");
+    }
+    assert_eq!(post(&curator, &file(2), "").await, Ok(2));
+    assert_eq!(post(&curator, &copy, "&replace=1").await, Ok(3));
+    for answer in ["&revive=1", "&revive=1", ""] {
+        assert_eq!(post(&curator, &file(1), answer).await, Ok(4));
+    }
+    curator.client().withdraw(4, Some(&curator.list().await.deposits[3].digest)).await.unwrap();
+    assert!(post(&curator, &file(1), "&revive=1").await.unwrap_err().contains("revive=4"));
+}
+
+#[tokio::test]
+async fn a_node_that_never_had_a_withdrawn_deposit_knows_its_scans_and_keeps_them() {
+    let mut lab = Lab::of_nodes(3).await;
+    let (first, third) = (lab.curator(LAB), lab.curator(NODES[2]));
+    first.deposit(2).await;
+    lab.mesh.kill(NODES[2]);
+    first.deposit(1).await;
+    first.client().withdraw(2, None).await.unwrap();
+    await_erased(&lab, LAB, 1).await;
+    lab.mesh.kill(NODES[1]);
+    lab.mesh.restart(NODES[2]).unwrap();
+    assert_barred_by(2, &third, &with_one_scan_of(1, 9)).await;
+    let kept = lab.data(NODES[2]).join("withdrawn-hashes");
+    assert_eq!(files_in(&kept).len(), 1);
+    assert_eq!(third.deposit(3).await, 3);
+}
+
+#[tokio::test]
+async fn a_run_whose_hashes_are_gone_is_asked_about_until_it_is_shown_or_waived() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, run) = (lab.curator(LAB), |seed| format!("&sources={seed:064}&revision=4"));
+    for seed in [1, 2] {
+        assert_eq!(post(&curator, &file(seed), &run(seed)).await, Ok(seed));
+        curator.client().withdraw(seed, None).await.unwrap();
+    }
+    let kept = lab.data(LAB).join("withdrawn-hashes");
+    let are_kept = || kept.exists() && files_in(&kept).len() == 2;
+    eventually(async || are_kept().then_some(()).ok_or("they are not erased".to_owned())).await;
+    lab.mesh.kill(LAB);
+    wipe(&lab.data(LAB));
+    lose_hashes(&mut lab, LAB);
+    let send = async |seed, answer| post(&curator, &file(seed), &(run(seed) + answer)).await;
+    assert!(send(3, "").await.unwrap_err().contains("deposit 1 (withdrawn), 2 (withdrawn)"));
+    assert_eq!(post(&curator, &file(9), "").await, Ok(3), "a library is known by its digest");
+
+    assert!(send(1, "").await.unwrap_err().contains("revive=1"));
+    assert_barred_by(1, &curator, &with_one_scan_of(1, 8)).await;
+    assert_eq!(send(3, "&new=true").await, Ok(4));
+    assert!(send(4, "").await.unwrap_err().contains("may be deposit 2 (withdrawn)."));
+    assert_eq!(send(4, "&waive=true").await, Ok(5));
+    lab.reboot(LAB, |_| ());
+    assert_eq!(send(5, "").await, Ok(6));
+}
+
+#[tokio::test]
+async fn a_withdrawn_library_comes_back_only_by_its_number_whatever_the_flags() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, flag) = (lab.curator(LAB), " --preset massive-kb");
+    for (number, first, second) in [(1, "", flag), (3, flag, "")] {
+        let bytes = [&file(number)[..], b"\n"].concat();
+        assert!(deposit(&curator, &bytes, first).await.status.success());
+        curator.client().withdraw(number, None).await.unwrap();
+        let (output, advice) =
+            (deposit(&curator, &bytes, second).await, format!(" --replace={number}"));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&advice), "{output:?}");
+        assert_eq!(curator.list().await.deposits.len(), number as usize);
+        let output = deposit(&curator, &bytes, &format!("{second}{advice}")).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_library_that_was_withdrawn_without_a_number_comes_back_only_if_it_is_revived() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, flag) = (lab.curator(LAB), " --preset massive-kb");
+    let bytes = [&file(1)[..], b"\n"].concat();
+    let (client, digest) = (curator.client(), blake3::hash(&bytes).to_hex());
+    eventually(async || client.withdraw_file(&digest).await.map_err(|it| it.to_string())).await;
+    let output = deposit(&curator, &bytes, flag).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--revive 0"), "{output:?}");
+    assert!(curator.list().await.deposits.is_empty());
+    let output = deposit(&curator, &bytes, &format!("{flag} --revive 0")).await;
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_copy_of_an_upload_without_a_number_is_not_kept() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    assert_eq!(curator.deposit(1).await, 1);
+    DIRECTORY.iter().for_each(|node| lab.mesh.kill(node));
+    assert_eq!(curator.post("name=a.mgf", file(2)).await.unwrap().status, 503);
+    let copy = [&file(2)[..], b"\n"].concat();
+    assert!(!deposit(&curator, &copy, " --retry-for 1").await.status.success());
+    assert!(log_file(&lab.data(LAB), &file(2)).exists());
+    assert!(!log_file(&lab.data(LAB), &copy).exists());
+}

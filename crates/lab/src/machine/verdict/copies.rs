@@ -1,0 +1,253 @@
+//! Whether files that would become a new deposit may do so, given the deposits that have their scans.
+//!
+//! - No scan of a withdrawn deposit is saved, unless the upload revives that or is a later reading of it.
+//! - A curator's command saves no scan of a live deposit, unless it replaces that or goes beside it.
+//! - A deposit is replaced only by an upload that has some of its scans, or names its digest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::Replace;
+use directory::RecordedDeposit;
+use library::{Digest, Likeness};
+use spectra::Provenance;
+
+use super::{Doubt, Objection, Sender, Upload, Verdict};
+use crate::machine::inventory::Inventory;
+use crate::machine::lines::is_live;
+use crate::machine::refusal::Refusal;
+
+/// Fewer could name another deposit by chance.
+const LEAST_DIGITS: usize = 12;
+
+/// What an upload must be compared with.
+#[derive(Clone, Debug, Default)]
+pub struct ToCompare {
+    /// Files in the log, with their provenance if they have a record.
+    pub held: Vec<(Digest, Option<Provenance>)>,
+    pub withdrawn: Vec<Digest>,
+}
+
+/// What the spectrum hashes show.
+#[derive(Clone, Debug, Default)]
+pub struct Comparison {
+    pub held: BTreeMap<Digest, Likeness>,
+    /// The disk may know of withdrawals that a restore has taken from the ledger.
+    pub withdrawn: BTreeMap<Digest, Likeness>,
+    /// Those of the held that have the upload's name, if it has `replace=known`.
+    pub namesakes: Vec<Digest>,
+    /// Withdrawn deposits whose hashes no node has.
+    pub without_hashes: Vec<Digest>,
+    /// A curator wants no more questions about these.
+    pub waived: BTreeSet<Digest>,
+}
+
+/// A deposit that an upload may repeat.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Suspect {
+    /// 0 if it has none.
+    pub number: u32,
+    pub digest: Digest,
+    pub standing: Standing,
+    /// Nothing if its spectra are gone.
+    pub likeness: Option<Likeness>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    Live,
+    Lost,
+    Retired,
+    Withdrawn,
+}
+
+pub fn to_compare(sender: Sender, inventory: &Inventory) -> Result<ToCompare, Refusal> {
+    let ledger = inventory.ledger();
+    let (mut held, withdrawn) = (Vec::new(), ledger.withdrawn_files().copied().collect());
+    if sender == Sender::Http {
+        return Ok(ToCompare { held, withdrawn });
+    }
+    for record in ledger.records_after(0).filter(|it| !ledger.is_withdrawn(&it.digest)) {
+        if inventory.holds(&record.digest) {
+            held.push((record.digest, Some(record.reading.provenance)));
+        } else if is_live(record, ledger) && !inventory.lost().contains(&record.number) {
+            return Err(Refusal::Refilling);
+        }
+    }
+    held.extend(inventory.unnumbered.unsettled().map(|digest| (*digest, None)));
+    Ok(ToCompare { held, withdrawn })
+}
+
+/// The upload would get this `digest`. `reread` is the deposit that the very same files have been.
+pub fn judge_copies(
+    upload: &Upload,
+    (digest, reread): (Digest, Option<Digest>),
+    comparison: &Comparison,
+    inventory: &Inventory,
+) -> Verdict {
+    let (judge, answer) = (Judge { upload, comparison, inventory }, &upload.answer);
+    let is_unnumbered = |it: &Digest| *it != digest && inventory.unnumbered.contains(it);
+    if comparison.held.iter().any(|(it, like)| *like == Likeness::Scans && is_unnumbered(it)) {
+        return Verdict::Refuse(Objection::AfterAnother);
+    }
+    let (mut same, mut possible) = judge.suspects();
+    let old_conversion = judge.old_conversion(&same);
+    let replaced = match (reread, answer.replace) {
+        (None, Some(Replace::Deposit(number))) => match judge.named(number) {
+            Ok(record) => Some(record.digest),
+            Err(objection) => return Verdict::Refuse(objection),
+        },
+        (None, Some(Replace::Known)) => old_conversion,
+        (reread, _) => reread,
+    };
+    let chain = replaced.map(|it| judge.first_reading(it));
+    let is_reread_live =
+        reread.and_then(|it| judge.record(&it)).is_some_and(|it| is_live(it, inventory.ledger()));
+    same.retain(|it| match it.standing {
+        _ if Some(it.digest) == replaced => false,
+        // The same files stood beside those before.
+        Standing::Live | Standing::Lost if is_reread_live => false,
+        Standing::Live | Standing::Lost => !answer.beside.contains(&it.number),
+        // One without a number may have been an unfinished replacement.
+        _ if chain
+            .is_some_and(|first| it.number == 0 || first == judge.first_reading(it.digest)) =>
+        {
+            false
+        }
+        Standing::Retired | Standing::Withdrawn => !answer.revive.contains(&it.number),
+    });
+    let waived = Vec::from_iter(possible.iter().filter(|_| answer.waive).map(|it| it.digest));
+    // Files that are one deposit are none of the others.
+    possible.retain(|_| !answer.new && !answer.waive && replaced.is_none());
+    match same.is_empty() && possible.is_empty() {
+        true => Verdict::Saves { replaced, waived },
+        false => Verdict::Ask(Doubt::Copies { same, possible, is_known: old_conversion.is_some() }),
+    }
+}
+
+struct Judge<'a> {
+    upload: &'a Upload,
+    comparison: &'a Comparison,
+    inventory: &'a Inventory,
+}
+
+impl Judge<'_> {
+    fn record(&self, digest: &Digest) -> Option<&RecordedDeposit> {
+        self.inventory.ledger().record(self.inventory.ledger().number_of(digest)?)
+    }
+
+    fn suspect(&self, digest: Digest, likeness: Option<Likeness>) -> Suspect {
+        let ledger = self.inventory.ledger();
+        let number = ledger.number_of(&digest).unwrap_or(0);
+        let standing = match number {
+            _ if number == 0 || ledger.is_withdrawn(&digest) => Standing::Withdrawn,
+            _ if ledger.is_retired(number) => Standing::Retired,
+            _ if self.inventory.lost().contains(&number) => Standing::Lost,
+            _ => Standing::Live,
+        };
+        Suspect { number, digest, standing, likeness }
+    }
+
+    /// The deposits that the upload repeats, and those that it cannot be compared with, by number.
+    fn suspects(&self) -> (Vec<Suspect>, Vec<Suspect>) {
+        let Comparison { held, withdrawn, without_hashes, waived, .. } = self.comparison;
+        let ledger = self.inventory.ledger();
+        let recorded = held.iter().filter(|(it, _)| self.record(it).is_some());
+        let alike = BTreeMap::from_iter(withdrawn.iter().chain(recorded));
+        let alike = alike.into_iter().map(|(it, likeness)| self.suspect(*it, Some(*likeness)));
+        let mut same = Vec::from_iter(alike.filter(|it| self.counts(it)));
+
+        let lost = self.inventory.lost().iter().chain(ledger.retired().iter());
+        let lost = lost.filter_map(|&number| Some(ledger.record(number)?.digest));
+        let lost = lost.filter(|it| !self.inventory.holds(it) && !ledger.is_withdrawn(it));
+        let gone = BTreeSet::from_iter(lost.chain(without_hashes.iter().copied()));
+        let mut possible = Vec::new();
+        for suspect in gone.into_iter().map(|digest| self.suspect(digest, None)) {
+            if self.is_of_same_file(&suspect.digest) {
+                same.extend(self.counts(&suspect).then_some(suspect));
+            } else if !waived.contains(&suspect.digest) && self.may_be(&suspect) {
+                possible.push(suspect);
+            }
+        }
+        [&mut same, &mut possible].into_iter().for_each(|all| all.sort_by_key(|it| it.number));
+        (same, possible)
+    }
+
+    /// Whether what a deposit has in common with the upload is worth a question to its sender.
+    fn counts(&self, suspect: &Suspect) -> bool {
+        let (sender, is_withdrawn) = (self.upload.sender, suspect.standing == Standing::Withdrawn);
+        match suspect.likeness {
+            _ if sender == Sender::Watcher => true,
+            None | Some(Likeness::Scans) => is_withdrawn || sender == Sender::Command,
+            // Other scans of a live run double nothing, but a withdrawn run stays withdrawn.
+            Some(Likeness::Run) if is_withdrawn => !self.is_replaced(&suspect.digest),
+            Some(Likeness::Run) => self.is_of_020(&suspect.digest),
+            Some(Likeness::Positions) => false,
+        }
+    }
+
+    /// For a deposit whose spectra are gone. A library's digest is that of its file, but the
+    /// record of a run may name none.
+    fn may_be(&self, suspect: &Suspect) -> bool {
+        let is_run = |it: &RecordedDeposit| it.reading.provenance.converted.is_some();
+        let may_be_unnamed_run = self.is_of_020(&suspect.digest)
+            || suspect.standing == Standing::Withdrawn
+                && self.record(&suspect.digest).is_none_or(is_run);
+        !self.is_replaced(&suspect.digest)
+            && (self.upload.sender == Sender::Watcher
+                || self.upload.provenance.converted.is_some() && may_be_unnamed_run)
+    }
+
+    fn is_of_same_file(&self, digest: &Digest) -> bool {
+        self.upload.origin.is_some_and(|file| {
+            let provenance = self.record(digest).map(|it| it.reading.provenance);
+            file == *digest || provenance.is_some_and(|it| it.was_converted_from(&file))
+        })
+    }
+
+    /// That release did not record which files a deposit was converted from, or whether it was.
+    fn is_of_020(&self, digest: &Digest) -> bool {
+        self.record(digest).is_some_and(|it| !it.reading.provenance.revision.has_digests())
+    }
+
+    fn is_replaced(&self, digest: &Digest) -> bool {
+        self.inventory.lines().replacements(*digest).next().is_some()
+    }
+
+    fn first_reading(&self, digest: Digest) -> Digest {
+        let earlier = |it: &&RecordedDeposit| self.inventory.lines().predecessor(it);
+        // After a dispute, two records may name each other.
+        let readings = std::iter::successors(self.record(&digest), earlier).take(u16::MAX.into());
+        readings.last().map_or(digest, |it| it.digest)
+    }
+
+    /// Shared scans and a name also fit another library. So they stand in for a number only where
+    /// no digest could tell.
+    fn old_conversion(&self, same: &[Suspect]) -> Option<Digest> {
+        let [Suspect { digest, standing: Standing::Live, likeness, .. }] = *same else {
+            return None;
+        };
+        let is_proved = likeness == Some(Likeness::Scans)
+            && self.upload.provenance.converted.is_some()
+            && self.is_of_020(&digest)
+            && self.comparison.namesakes.contains(&digest);
+        is_proved.then_some(digest)
+    }
+
+    /// A mistyped number must withdraw nothing.
+    fn named(&self, number: u32) -> Result<&RecordedDeposit, Objection> {
+        let (ledger, answer) = (self.inventory.ledger(), &self.upload.answer);
+        let record = ledger.record(number).filter(|_| !answer.beside.contains(&number));
+        let record = record.ok_or(Objection::NotOfTheseFiles(number))?;
+        let heir = self.inventory.lines().searched_instead_of(record.digest).map(|it| it.number);
+        if let Some(new) = heir.max().filter(|_| !is_live(record, ledger)) {
+            return Err(Objection::Replaced { old: number, new });
+        }
+        let is_proved = match &answer.digest {
+            Some(it) => it.len() >= LEAST_DIGITS && library::hex(&record.digest).starts_with(it),
+            // A withdrawn one has nothing to lose.
+            None if ledger.is_withdrawn(&record.digest) => true,
+            None => self.comparison.held.get(&record.digest) == Some(&Likeness::Scans),
+        };
+        is_proved.then_some(record).ok_or(Objection::NotOfTheseFiles(number))
+    }
+}
