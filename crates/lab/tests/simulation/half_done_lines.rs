@@ -4,7 +4,9 @@ use context::DepositContext;
 use directory::{Command, LabChange};
 use library::Digest;
 use spectra::{Provenance, shorten};
-use spectramesh_lab::machine::{ContextOf, DepositName, Event, Fact, LabMachine, Refusal, Request};
+use spectramesh_lab::machine::{
+    ContextOf, DepositName, Event, Fact, LabMachine, Refusal, Request, Sender,
+};
 
 use crate::files::{describe_as, digest};
 use crate::two_histories::worlds;
@@ -241,21 +243,6 @@ fn a_withdrawn_reading_knows_of_the_revival_of_an_earlier_one() {
 }
 
 #[test]
-fn sources_that_got_the_receipt_of_others_are_that_deposit_whatever_bytes_they_give() {
-    for mut world in worlds() {
-        world.save([1]);
-        let note = Request::NoteSources { sources: digest(2), deposit: digest(1) };
-        world.request(0, note, |_, outcome| assert!(outcome.is_ok()));
-        world.save([1]);
-        for node in &world.nodes {
-            let found =
-                node.running.as_ref().unwrap().machine.recognise(digest(3), Some(digest(2)));
-            assert_eq!((found.digest, found.next), (digest(1), digest(2)));
-        }
-    }
-}
-
-#[test]
 fn from_level_16_empty_disks_forget_no_file_that_was_withdrawn_without_a_number() {
     for (mut world, is_at_level_15) in worlds().zip([false, true].into_iter().cycle()) {
         world.directory.is_at_level_15 = is_at_level_15;
@@ -348,10 +335,10 @@ fn a_deposit_that_has_outlived_its_replacement_is_like_any_other() {
         world.save([1]);
         world.keep_first_deposit();
         world.find_replacement(digest(2), None);
-        assert_eq!(world.first_machine().to_compare(true, None).recorded.len(), 2);
+        assert_eq!(world.first_machine().to_compare(Sender::Command).unwrap().held.len(), 2);
         world.withdraw_number(2, None);
-        let compared = world.first_machine().to_compare(true, None).recorded;
-        assert_eq!(Vec::from_iter(compared.iter().map(|it| it.record.number)), [1]);
+        let compared = world.first_machine().to_compare(Sender::Command).unwrap().held;
+        assert_eq!(Vec::from_iter(compared.iter().map(|it| it.0)), [digest(1)]);
         let tag = world.first_machine().removals_tag();
         world.withdraw_number(1, None);
         assert_ne!(world.first_machine().removals_tag(), tag);
