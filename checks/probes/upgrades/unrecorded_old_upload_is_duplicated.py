@@ -43,8 +43,9 @@ with tempfile.TemporaryDirectory() as scratch:
         start(mesh, first)
         until_healthy(first)
         copies = lambda: [row["deposit"] for row in listed(mesh) if row["name"] == file.name]
+        print(deposit().stderr)
         within(15, lambda: len(copies()) > 1)
         need("the file is deposited", copies())
-        print(deposit().stderr, "the file is now deposits", found := copies())
+        print("the file is now deposits", found := copies())
         print(deposit("--replace").stdout, "and after --replace", replaced := copies())
 sys.exit((found, replaced) != ([1], [1]))

@@ -10,7 +10,6 @@ use spectra::shorten;
 
 use super::lines::{is_live, successor};
 use super::requests::commit::refuse_removed;
-use super::verdict::{Comparison, Sender, ToCompare, Upload, Verdict, judge_copies, to_compare};
 use super::{LabMachine, Refusal};
 
 pub struct Recognised {
@@ -82,20 +81,6 @@ impl LabMachine {
     fn readings_of(&self, first: Digest) -> impl Iterator<Item = Digest> {
         std::iter::successors(Some(first), |digest| Some(successor(digest)))
             .take_while(|digest| self.knows(digest))
-    }
-
-    pub fn to_compare(&self, sender: Sender) -> Result<ToCompare, Refusal> {
-        to_compare(sender, &self.services.inventory)
-    }
-
-    /// See [`judge_copies`].
-    pub fn judge_copies(
-        &self,
-        upload: &Upload,
-        digests: (Digest, Option<Digest>),
-        comparison: &Comparison,
-    ) -> Verdict {
-        judge_copies(upload, digests, comparison, &self.services.inventory)
     }
 
     /// Those that 0.2.0 or an earlier release made.

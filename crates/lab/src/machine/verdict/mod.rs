@@ -13,6 +13,7 @@ use library::Digest;
 use spectra::Provenance;
 
 pub use self::copies::{Comparison, Standing, Suspect, ToCompare, judge_copies, to_compare};
+use super::LabMachine;
 use super::recognition::Recognised;
 use super::refusal::Refusal;
 
@@ -167,5 +168,21 @@ pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> 
         _ if was_same => Verdict::Restores,
         _ if found.is_lost => Verdict::Ask(Doubt::LostAndReadOtherwise),
         _ => Verdict::Refuse(Objection::Refusal(Refusal::Refilling)),
+    }
+}
+
+impl LabMachine {
+    pub fn to_compare(&self, sender: Sender) -> Result<ToCompare, Refusal> {
+        to_compare(sender, &self.services.inventory)
+    }
+
+    /// See [`judge_copies`].
+    pub fn judge_copies(
+        &self,
+        upload: &Upload,
+        digests: (Digest, Option<Digest>),
+        comparison: &Comparison,
+    ) -> Verdict {
+        judge_copies(upload, digests, comparison, &self.services.inventory)
     }
 }
