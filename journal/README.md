@@ -29,6 +29,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |
 | [variants.md](variants.md) | How standard searches find a peptide with one substitution |
 | [identification.md](identification.md) | Decoys made from the query, and how their error was measured at 40 billion spectra |
+| [unproven-order.md](unproven-order.md) | When a peak proves the order of two residues |
+| [weak-matches.md](weak-matches.md) | Why weak matches were wrong more often than their q-values said |
 | [judging-each-file.md](judging-each-file.md) | How a file's own decoys set the margin of a confident match |
 | [relatives-and-variants.md](relatives-and-variants.md) | Decoys that match no relative, variants that no lab holds, and runs with few true matches |
 

@@ -1,6 +1,7 @@
 # K18, K19: Isomers that few ions tell apart are identified, and the q-value alone is too low
 
-Found by the developer who [made variants compete with a match](../relatives-and-variants.md). K18 is what is left of F731, and K19 came with its fix. They are open.
+Found by the developer who [made variants compete with a match](../relatives-and-variants.md). K18 is what is left of F731, and K19 came with its fix. Both are mended as far as a spectrum allows: [a result no longer claims an order that its ions do not prove](../unproven-order.md), and [a weak match counts by its mass error](../weak-matches.md).
+An isomer that no ion tells apart is [an inherent limit](../../docs/reference/inherent-limits.md#identification).
 
 ## How it shows
 
@@ -14,7 +15,7 @@ K19: of the federation's real queries with a `q_value` of at most 0.01, 8 of 245
 A decoy has another precursor, so it does not model an isomer. A rival is made for it, but wins only if enough ions tell the two apart.
 K19 came with the decoys' new shift, whose decoys find fewer near misses.
 
-## What has been tried
+## What was tried before
 
 K18: to let any one ion decide between neighbours leaves 22 of 196 isomers in place of 57. But it keeps only 196 of 226 right matches, and 162 of 212 at 0.5 Da. Where no ion differs, no rule can tell.
 
@@ -26,4 +27,4 @@ To give no q-value to a match that is not confident would pass the probe. We did
 
 ## Tests
 
-`q_value_alone_lets_wrong_matches_through.py` is expected to fail. `identification.py` has real spectra with one residue edited, and allows four of them.
+`q_value_alone_lets_wrong_matches_through.py` shows K19, and `isomer_claims_an_unproven_order.py` K18. `identification.py` has real spectra with one residue edited, and allows four of them.

@@ -1,5 +1,7 @@
 //! How a spectrum was measured, as far as its file says.
 
+use std::collections::HashSet;
+
 /// `None` always means that the file does not tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Acquisition {
@@ -10,9 +12,45 @@ pub struct Acquisition {
     pub ion_trap: Option<bool>,
     /// The whole width of the isolation window, in m/z. It is wide in DIA.
     pub isolation_width: Option<f64>,
+    /// Most of the file's spectra so far repeat an earlier one's isolation window, and so does this.
+    pub is_in_cycle: bool,
+}
+
+/// It follows a count of spectra.
+pub const DIA_ADVICE: &str = "have a wide or fixed isolation window, as in DIA, so their precursor is not a peptide's. A search that finds nothing for them does not show that no lab has their peptides. Deconvolute the run first, for example with DIA-Umpire";
+
+/// Notices a method that goes through the same windows again and again, however narrow they are.
+#[derive(Default)]
+pub(crate) struct WindowCycle {
+    centres: HashSet<u64>,
+    spectra: u64,
+    repeats: u64,
+}
+
+impl WindowCycle {
+    /// A targeted method repeats its windows too, but they are at most this wide, and have a charge.
+    const WIDEST_TARGETED_WINDOW: f64 = 2.0;
+    const MOST_WINDOWS: usize = 10_000;
+
+    pub fn is_repeated(&mut self, centre: f64, width: f64, has_charge: bool) -> bool {
+        let may_be_dia = width > Self::WIDEST_TARGETED_WINDOW || !has_charge;
+        let is_repeat = may_be_dia && self.centres.contains(&centre.to_bits());
+        if self.centres.len() < Self::MOST_WINDOWS {
+            self.centres.insert(centre.to_bits());
+        }
+        (self.spectra, self.repeats) = (self.spectra + 1, self.repeats + u64::from(is_repeat));
+        is_repeat && 2 * self.repeats > self.spectra
+    }
 }
 
 impl Acquisition {
+    /// Whether it was measured by data-independent acquisition, as far as the file shows.
+    pub fn is_dia(&self) -> bool {
+        /// Data-dependent methods isolate at most this much of the m/z range.
+        const WIDEST_DDA_WINDOW: f64 = 4.5;
+        self.is_in_cycle || self.isolation_width.is_some_and(|width| width > WIDEST_DDA_WINDOW)
+    }
+
     /// Most formats cannot say that a spectrum is the raw signal. Its points then lie close together
     /// in even steps, as centroids do not.
     pub(crate) fn judge_by_shape(&mut self, mz: &[f64]) {

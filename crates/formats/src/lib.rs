@@ -58,13 +58,13 @@ mod transitions;
 mod unfinished_database;
 mod xml;
 
-pub use acquisition::Acquisition;
+pub use acquisition::{Acquisition, DIA_ADVICE};
 pub use format::Format;
 pub use formula_guard::guard_formulas;
 pub use identifications::{
     AnnotatedRun, CONFIDENT_MARGIN, ColumnChoice, Confidence, DECOY_MARGIN_FACTOR, Identifications,
-    LeftOut, PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, least_confident_margin,
-    path_as_text, run_in, run_path, run_stem,
+    LeftOut, PinId, Summary, TableRules, WRONG_TARGETS_PER_DECOY, counted_margin,
+    least_confident_margin, path_as_text, run_in, run_path, run_stem,
 };
 pub use inspection::{Inspection, inspect};
 pub use people::{People, Person};

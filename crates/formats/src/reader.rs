@@ -6,6 +6,7 @@ use std::path::Path;
 
 use spectra::Revision;
 
+use crate::acquisition::WindowCycle;
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::readers::Readers;
@@ -171,6 +172,7 @@ pub(crate) struct Records<'a> {
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
+    windows: WindowCycle,
 }
 
 impl<'a> Records<'a> {
@@ -207,6 +209,7 @@ impl<'a> Records<'a> {
             max_q: Some(DEFAULT_MAX_Q),
             parser: Some(parser),
             next_index: 0,
+            windows: WindowCycle::default(),
         })
     }
 
@@ -221,7 +224,14 @@ impl<'a> Records<'a> {
 
     pub fn query(&mut self, record: Record) -> Result<NamedSpectrum, Finding> {
         self.remarks.note_profile(record.acquisition);
-        record.into_query(self.format)
+        let mut query = record.into_query(self.format)?;
+        if let Some(width) = query.acquisition.isolation_width {
+            let (centre, has_charge) =
+                (query.spectrum.precursor_mz, query.spectrum.charge.is_some());
+            query.acquisition.is_in_cycle = self.windows.is_repeated(centre, width, has_charge);
+        }
+        self.remarks.dia_spectra += u64::from(query.acquisition.is_dia());
+        Ok(query)
     }
 
     /// Nothing for a sound entry that is left out all the same.

@@ -15,6 +15,8 @@ pub struct Remarks {
     pub above_max_q: u64,
     /// Spectra that are the raw signal, and not centroids.
     pub profile_spectra: u64,
+    /// Query spectra of data-independent acquisition.
+    pub dia_spectra: u64,
     listed: Vec<Problem>,
 }
 
@@ -51,6 +53,7 @@ impl Remarks {
                 "spectra are profile scans, in which one ion takes many of the 50 peaks that are \
                  scored, so they match badly. Convert the run with msconvert --filter \"peakPicking vendor\"",
             ),
+            (self.dia_spectra, &format!("spectra {}", crate::DIA_ADVICE)),
         ];
         let counted = counts.into_iter().filter(|(count, _)| *count > 0).map(|(count, words)| {
             Finding::between_entries(Fault::Cell(format!("{count} {words}")), None).in_file(file)

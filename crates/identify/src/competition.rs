@@ -4,7 +4,7 @@ use api::{
     Assessment, Distinct, Hit, IdentifyAnswer, PeptideMatch, Problem, QuerySpectrum, SearchAnswer,
     SearchRequest, Verdict, Winner,
 };
-use formats::{CONFIDENT_MARGIN, DECOY_MARGIN_FACTOR};
+use formats::{CONFIDENT_MARGIN, DECOY_MARGIN_FACTOR, counted_margin};
 use spectra::SearchOptions;
 
 use crate::evidence::{best_match, to_millionths};
@@ -78,7 +78,10 @@ fn compete(
     let decoy = rival.and_then(|(decoy, hits)| best_match(decoy, hits, options));
     let as_winner = |found: &PeptideMatch, decoy| Winner {
         peptide: found.peptide.clone(),
-        margin: to_millionths(found.margin * if decoy { DECOY_MARGIN_FACTOR } else { 1.0 }),
+        margin: to_millionths(match decoy {
+            true => found.margin * DECOY_MARGIN_FACTOR,
+            false => counted_margin(found.margin, found.mass_error_ppm),
+        }),
         decoy,
     };
     let beats_decoy = |target: &&PeptideMatch| {
@@ -88,7 +91,7 @@ fn compete(
         let (found, isotopes) = ((found, &hits[found.rank - 1]), &options.isotope_errors);
         precursor::is_explained(query.precursor_mz, found, options.fragment, isotopes)
     };
-    let spectrum = (query.precursor_mz, &pair.trusted_peaks[..], &query.query.peaks);
+    let spectrum = (query.precursor_mz, &pair.trusted_peaks.positions[..], &query.query.peaks);
     // Both sides lose their place in the q-values for another mass, so neither is favoured. Only a
     // target loses it to a variant, which errs on the safe side.
     let (verdict, winner) = match (target.as_ref().filter(beats_decoy), decoy.as_ref().zip(rival)) {

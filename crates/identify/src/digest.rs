@@ -73,17 +73,30 @@ pub fn digest(fasta: impl BufRead, is_semi_tryptic: bool) -> io::Result<Digest> 
     }
 }
 
-/// Names for each peptide the first protein of `background` that has it anywhere, whatever the enzyme.
+/// Names for each peptide the first protein of `background` that has it.
 pub fn mark_background(digest: &mut Digest, background: impl BufRead) -> io::Result<()> {
-    let plain = |sequence: &[u8]| Vec::from_iter(spectra::residues(sequence));
-    let distinct = BTreeSet::from_iter(digest.sequences().iter().map(|it| plain(it.as_bytes())));
-    let sequences = Vec::from_iter(distinct);
+    let plain =
+        |sequence: &str| String::from_iter(spectra::residues(sequence.as_bytes()).map(char::from));
+    let holders =
+        background_holders(digest.sequences().iter().map(|it| plain(it)).collect(), background)?;
+    for peptide in digest.proteins.iter_mut().flat_map(|protein| &mut protein.peptides) {
+        peptide.background = holders.get(&plain(&peptide.sequence)).cloned();
+    }
+    Ok(())
+}
+
+/// Those `sequences` that a protein of `background` has anywhere, whatever the enzyme, each with the
+/// first such protein. They are bare residues, with I written as L.
+pub fn background_holders(
+    sequences: BTreeSet<String>,
+    background: impl BufRead,
+) -> io::Result<HashMap<String, String>> {
     let finder = AhoCorasick::new(&sequences).map_err(io::Error::other)?;
     let mut holders = vec![None; sequences.len()];
     let (mut bases, mut letters) = (0, 0);
     read_fasta(background, |header, residues| {
         (bases, letters) = (bases + base_count(residues), letters + residues.len());
-        for found in finder.find_overlapping_iter(&plain(residues)) {
+        for found in finder.find_overlapping_iter(&Vec::from_iter(spectra::residues(residues))) {
             holders[found.pattern().as_usize()]
                 .get_or_insert_with(|| names_of(header).0.to_owned());
         }
@@ -92,11 +105,11 @@ pub fn mark_background(digest: &mut Digest, background: impl BufRead) -> io::Res
     if is_nucleic(bases, letters) {
         return Err(io::Error::other("it is DNA or RNA; give the file of its proteins"));
     }
-    let holders: HashMap<_, _> = sequences.into_iter().zip(holders).collect();
-    for peptide in digest.proteins.iter_mut().flat_map(|protein| &mut protein.peptides) {
-        peptide.background.clone_from(&holders[&plain(peptide.sequence.as_bytes())]);
-    }
-    Ok(())
+    Ok(sequences
+        .into_iter()
+        .zip(holders)
+        .filter_map(|(sequence, holder)| Some((sequence, holder?)))
+        .collect())
 }
 
 /// The answer to `POST /v1/digest`.

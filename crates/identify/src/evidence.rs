@@ -31,8 +31,8 @@ pub(crate) fn best_match(
     options: &SearchOptions,
 ) -> Option<PeptideMatch> {
     let peaks = &query.query.peaks;
-    let mut weighed: Vec<_> =
-        hits.iter().zip(1..).map(|(hit, rank)| weigh(hit, rank, peaks, options)).collect();
+    let named = hits.iter().zip(1..).filter(|(hit, _)| !ions::names_no_peptide(&hit.peptide));
+    let mut weighed: Vec<_> = named.map(|(hit, rank)| weigh(hit, rank, peaks, options)).collect();
     weighed.sort_by(|a, b| b.evidence.total_cmp(&a.evidence));
     let WeighedHit { rank, hit, composition, ions, evidence } = weighed.first()?;
     let key = peptide_key(&hit.peptide);

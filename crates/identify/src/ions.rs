@@ -1,5 +1,7 @@
 //! The b and y ions of a peptide, and which of them a spectrum shows.
 
+use std::ops::Range;
+
 use formats::Composition;
 use spectra::FragmentTolerance;
 
@@ -13,6 +15,13 @@ const MAX_MODIFICATIONS: usize = 32;
 pub(crate) fn composition_of(label: &str) -> Option<Composition> {
     let parts = Composition::within(label, MAX_MODIFICATIONS).ok()?;
     (parts.sequence.len() <= MAX_RESIDUES).then_some(parts)
+}
+
+/// Whether a hit's label has no known residue, as `X[INFO:17]`. Labs no longer take such entries.
+pub fn names_no_peptide(label: &str) -> bool {
+    // Nearly all labels need no second parsing.
+    label.contains(['B', 'J', 'X', 'Z'])
+        && composition_of(label).is_some_and(|it| !it.has_known_residue())
 }
 
 /// The mass of a precursor without its protons.
@@ -76,8 +85,19 @@ pub(crate) fn position_of(mz: f64) -> u32 {
 }
 
 pub(crate) fn has_peak(positions: &[u32], mz: f64, tolerance: FragmentTolerance) -> bool {
+    !places_near(positions, mz, tolerance).is_empty()
+}
+
+/// The places of those sorted `positions` that lie within the tolerance.
+pub(crate) fn places_near(
+    positions: &[u32],
+    mz: f64,
+    tolerance: FragmentTolerance,
+) -> Range<usize> {
     let position = position_of(mz);
     let reach = tolerance.reach(position);
     let first = positions.partition_point(|&peak| peak < position.saturating_sub(reach));
-    positions.get(first).is_some_and(|&peak| peak <= position.saturating_add(reach))
+    let near =
+        positions[first..].iter().take_while(|&&peak| peak <= position.saturating_add(reach));
+    first..first + near.count()
 }

@@ -23,6 +23,7 @@ mod proteins;
 mod q_value;
 mod residue_order;
 mod shifted;
+mod trusted_peaks;
 mod trypsin;
 mod variant;
 mod warnings;
@@ -30,14 +31,14 @@ mod warnings;
 pub use competition::{assess, assess_batch, assess_one_by_one, assess_prepared, search_options};
 pub use copies::Copies;
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
-pub use digest::{digest, digest_for, mark_background};
+pub use digest::{background_holders, digest, digest_for, mark_background};
 pub use formats::CONFIDENT_MARGIN;
-pub use ions::neutral_mass;
+pub use ions::{names_no_peptide, neutral_mass};
 pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins, sequence_of};
 pub use q_value::{error_of_confident, least_margin, pooled_q_values, q_values};
 pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};
-pub use warnings::{PERHAPS_AN_ION_TRAP, file_warnings, rate_warnings};
+pub use warnings::{PERHAPS_AN_ION_TRAP, file_warnings, nameless_warning, rate_warnings};
 
 /// One spelling for peptides that differ only in I and L, which have the same mass.
 pub fn peptide_key(peptide: &str) -> String {

@@ -5,7 +5,8 @@
 use api::QuerySpectrum;
 use spectra::{Query, Spectrum};
 
-use crate::{decoy_of, residue_order};
+use crate::decoy_of;
+use crate::trusted_peaks::TrustedPeaks;
 
 /// All that is needed to search a spectrum and to weigh its hits.
 #[derive(Clone, Debug)]
@@ -28,8 +29,8 @@ impl PreparedSpectrum {
 pub(crate) struct PreparedPair {
     pub target: PreparedSpectrum,
     pub decoy: Option<PreparedSpectrum>,
-    /// The positions of the target's peaks that can prove the order of residues.
-    pub trusted_peaks: Vec<u32>,
+    /// The target's.
+    pub trusted_peaks: TrustedPeaks,
 }
 
 impl PreparedPair {
@@ -37,7 +38,7 @@ impl PreparedPair {
         PreparedPair {
             target: PreparedSpectrum::new(target.clone()),
             decoy: decoy.map(PreparedSpectrum::new),
-            trusted_peaks: residue_order::trusted_peaks(target),
+            trusted_peaks: TrustedPeaks::of(target),
         }
     }
 }

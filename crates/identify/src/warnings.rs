@@ -1,15 +1,14 @@
 //! Signs that a run does not fit the settings that it was searched with.
 
 use std::borrow::Borrow;
+use std::collections::BTreeSet;
 
 use api::{Assessment, QValues, Verdict};
-use formats::{Acquisition, CONFIDENT_MARGIN};
+use formats::{Acquisition, CONFIDENT_MARGIN, DIA_ADVICE};
 use spectra::{PrecursorTolerance, SearchOptions};
 
 use crate::precursor;
 
-/// Data-dependent methods isolate at most this much of the m/z range.
-const WIDEST_DDA_WINDOW: f64 = 4.5;
 /// A median of fewer errors says little.
 const FEWEST_ERRORS: usize = 10;
 /// The share of the precursor tolerance by which the median error may be off centre.
@@ -55,18 +54,14 @@ pub fn file_warnings(
             "are profile scans, in which one ion takes many of the 50 peaks that are scored. \
              Convert the run with msconvert --filter \"peakPicking vendor\".",
         ),
-        (
-            measured(|how| how.isolation_width.is_some_and(|width| width > WIDEST_DDA_WINDOW)),
-            "have a wide isolation window, as in DIA, so their precursor is not a peptide's. \
-             Deconvolute the run first, for example with DIA-Umpire.",
-        ),
+        (measured(Acquisition::is_dia), &format!("{DIA_ADVICE}.")),
         (
             judged(Verdict::MassMismatch),
             "resemble a peptide of another mass, and are not identified. They may be modified forms \
              of it: see `mass_error_ppm` in the rows whose verdict is `mass_mismatch`.",
         ),
         (
-            judged(Verdict::UnknownCharge),
+            run.iter().filter(|it| it.1 == Verdict::UnknownCharge && !it.0.is_dia()).count(),
             "have hits but no known charge, so they have no decoy and cannot be identified. \
              Convert the run with msconvert --filter chargeStatePredictor.",
         ),
@@ -107,6 +102,18 @@ pub fn rate_warnings(q_values: &[QValues], fdr: f64) -> Vec<String> {
         ));
     }
     warnings
+}
+
+/// For the `labs` of which a hit [names no peptide](crate::names_no_peptide).
+pub fn nameless_warning(labs: BTreeSet<String>) -> Option<String> {
+    let labs = Vec::from_iter(labs).join(",");
+    (!labs.is_empty()).then(|| {
+        format!(
+            "Hits that name no peptide were ignored. They can push true matches out of the ten hits \
+             that are judged, so search again with --exclude-labs {labs}, and ask there for those \
+             deposits to be withdrawn."
+        )
+    })
 }
 
 /// `errors` are those of the confident matches.

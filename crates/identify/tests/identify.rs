@@ -247,3 +247,40 @@ fn a_decoy_that_wins_counts_with_a_larger_margin() {
     let found = compete(&query(&IONS), &[], &[hit("LVNELTEFAK", 0.6)]);
     assert_eq!((found.decoy.unwrap().margin, found.winner.unwrap().margin), (0.55, 0.66));
 }
+
+#[test]
+fn a_peak_proves_no_bond_if_it_is_an_isotope_or_an_isomers_is_higher() {
+    let with_peak = |mz: f64, intensity: f64| {
+        let mut query = query(&IONS);
+        query.mz.push(mz);
+        query.intensity.push(intensity);
+        compete(&query, &[hit("LVNELTEFAK", 0.9)], &[]).unproven_order
+    };
+    // y3 of LVNELTFEAK.
+    assert_eq!(with_peak(347.1925, 50.0), None);
+    assert_eq!(with_peak(347.1925, 200.0).unwrap(), "LVNELT(?EF)AK");
+    assert_eq!(with_peak(IONS[2] - 1.00335, 50.0), None);
+    assert_eq!(with_peak(IONS[2] - 1.00335, 200.0).unwrap(), "LVNELT(?EF)AK");
+}
+
+#[test]
+fn a_hit_that_names_no_peptide_is_no_match() {
+    let nameless = hit("X[INFO:17]", 0.99);
+    assert_eq!(
+        compete(&query(&IONS), std::slice::from_ref(&nameless), &[]).verdict,
+        Verdict::NoHit
+    );
+    let found = compete(&query(&IONS), &[nameless, hit("LVNELTEFAK", 0.6)], &[]);
+    assert_eq!((found.verdict, found.target.unwrap().rank), (Verdict::Confident, 2));
+}
+
+#[test]
+fn only_a_weak_match_counts_for_less_if_its_precursor_is_far_off() {
+    let counted = |score: f64, ppm: f64| {
+        let query = QuerySpectrum { precursor_mz: 582.31897 * (1.0 + ppm / 1e6), ..query(&IONS) };
+        let found = compete(&query, &[hit("LVNELTEFAK", score)], &[]);
+        found.winner.unwrap().margin / found.target.unwrap().margin
+    };
+    assert!(counted(0.2, 1.0) > 0.99 && counted(0.2, -17.0) < 0.25);
+    assert_eq!(counted(0.9, -17.0), 1.0);
+}

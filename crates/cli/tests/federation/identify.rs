@@ -1,5 +1,6 @@
 //! `spectramesh identify`, against guarded labs.
 
+use std::collections::BTreeSet;
 use std::collections::{BinaryHeap, HashMap};
 use std::fs;
 use std::path::Path;
@@ -357,5 +358,57 @@ async fn only_its_own_earlier_tables_are_removed_from_the_folder() {
         );
         assert_eq!(fs::read_to_string(work.join(name)).unwrap(), text);
         fs::remove_file(work.join(name)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_protein_is_evidence_of_its_organism_only_beside_a_background() {
+    let federation = Federation::of_labs(1).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work, world) = (federation.mesh.folder.path(), work.path(), World::new(5));
+    let source = world.lab(0, LabProfile::default()).into();
+    federation
+        .deposit(0, Deposit::Generated { source, deposit: 1, spectra: 20_000 }.to_mgf())
+        .await;
+    federation.search_through(&request(spectrum(500.0, &[200.0])), &[1]).await;
+    let queries =
+        world.queries(QueryMix { unheld_share: 0.0, hot_share: 0.6, ..Default::default() });
+    let mut run = Vec::new();
+    for number in 0..100 {
+        formats::mgf::write_query(&mut run, &number.to_string(), &queries.spectrum(number))
+            .unwrap();
+    }
+    fs::write(work.join("run.mgf"), run).unwrap();
+    let identify = async |flags: &str| {
+        let line = format!("identify run.mgf -o out --fdr 0.5 --require-complete{flags}");
+        let output = spectramesh(mesh, work, &line).await;
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+            + &fs::read_to_string(work.join("out/report.html")).unwrap()
+    };
+    identify("").await;
+    let peptides = rows(&work.join("out/peptides.tsv"));
+    let identified = peptides.iter().filter(|row| row["identified"] == "true");
+    let sequences = identified.filter_map(|row| identify::sequence_of(&row["peptide"]));
+    let long = Vec::from_iter(sequences.filter(|it| it.len() > 9).collect::<BTreeSet<_>>());
+    fs::write(work.join("virus.fasta"), format!(">conserved\n{}\n>own\n{}\n", long[0], long[1]))
+        .unwrap();
+    fs::write(work.join("host.fasta"), format!(">host\nAA{}AA\n", long[0].replace('L', "I")))
+        .unwrap();
+    let groups = || {
+        let groups = rows(&work.join("out/proteins.tsv"));
+        BTreeSet::from_iter(
+            groups.iter().map(|row| format!("{} {}", row["proteins"], row["specificity"])),
+        )
+    };
+
+    let said = identify(" --fasta virus.fasta").await;
+    assert_eq!(said.matches("no evidence of its organism").count(), 2, "{said}");
+    assert_eq!(groups(), ["conserved unchecked", "own unchecked"].map(String::from).into());
+    identify(" --fasta virus.fasta --background host.fasta").await;
+    assert_eq!(groups(), ["own not_in_background".to_owned()].into());
+    for row in rows(&work.join("out/psms.tsv")) {
+        let is_shared = identify::sequence_of(&row["peptide"]).as_ref() == Some(&long[0]);
+        assert_eq!(row["background"] == "host", is_shared, "{row:?}");
     }
 }

@@ -159,7 +159,10 @@ impl Checkpoint {
         for (result, assessment) in answer.search.results.iter_mut().zip(&answer.assessments) {
             let best =
                 assessment.target.as_ref().map(|best| result.hits.swap_remove(best.rank - 1));
-            result.hits = best.into_iter().collect();
+            // A warning names the labs of these.
+            result.hits.retain(|hit| identify::names_no_peptide(&hit.peptide));
+            result.hits.dedup_by(|one, other| one.lab == other.lab);
+            result.hits.splice(..0, best);
         }
         let saved = SavedAnswer { search: answer.search, labs_with_hits: sources.labs() };
         self.sources.add(sources);

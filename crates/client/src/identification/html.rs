@@ -118,9 +118,10 @@ fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
          its close variants, and has a margin of at least {} that stands out from its file's decoys. \
          That makes it a candidate. It is identified if its q-value is at most {} too. Decoys do not model \
          near-isomers that no ion tells apart, or labels that are wrong throughout a library. I and \
-         L count as the same. Protein groups have no error rate of their own.",
+         L count as the same. Protein groups have no error rate of their own. {}",
         identify::CONFIDENT_MARGIN,
-        run.settings.fdr
+        run.settings.fdr,
+        run.specificity_in_words().unwrap_or_default()
     )
 }
 

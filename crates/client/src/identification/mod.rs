@@ -9,18 +9,19 @@ mod mztab;
 mod outputs;
 mod packed;
 mod pin;
+mod proteins;
 mod settings;
 mod ssl;
 mod tsv;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::io::{self, BufRead, BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use ::files::{Access, Draft};
 use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, Status, Verdict};
 use formats::Acquisition;
-use identify::{Occurrence, Proteins, peptide_key, sequence_of};
+use identify::{Occurrence, Proteins, names_no_peptide, peptide_key};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -124,6 +125,8 @@ pub struct Identification {
     /// The places in `spectra` of each [`Peptide`], best first.
     peptides: Vec<Vec<u32>>,
     proteins: Proteins,
+    /// The run's sequences that the background has too, each with a protein of it.
+    background: Option<HashMap<String, String>>,
     pub summary: RunSummary,
     pub warnings: Vec<String>,
     /// Set it before the proteins are inferred, so that its peptides get theirs.
@@ -145,6 +148,7 @@ impl Identification {
         // For each file, its count of spectra and its winners. The scans come file by file.
         let mut sizes = vec![0; settings.files.len()];
         let (mut winners, mut competed) = (vec![Vec::new(); sizes.len()], Vec::new());
+        let mut labs_with_nameless_hits = BTreeSet::new();
         let (expected, mut scans) = (scans.len(), scans.drain());
         for batch in batches {
             let IdentifyAnswer { mut search, assessments } = batch?;
@@ -156,6 +160,8 @@ impl Identification {
             let labs_missing = search.coverage.wanted_but_missing().count();
             let results = search.results.into_iter().zip(assessments);
             for ((result, assessment), scan) in results.zip(&mut scans) {
+                let nameless = result.hits.iter().filter(|hit| names_no_peptide(&hit.peptide));
+                labs_with_nameless_hits.extend(nameless.map(|hit| hit.lab.clone()));
                 let peptide = assessment.target.as_ref().map(|target| &target.peptide);
                 let hit = result.hits.into_iter().find(|hit| Some(&hit.peptide) == peptide);
                 let context = hit.as_ref().and_then(|it| crate::context_of(it, &search.deposits));
@@ -202,6 +208,7 @@ impl Identification {
             files,
             peptides: group_by_peptide(&winners, &competed),
             proteins: Proteins::default(),
+            background: None,
             summary,
             warnings: Vec::new(),
             variants: None,
@@ -215,55 +222,9 @@ impl Identification {
                 run.warnings.insert(0, crate::FILTER_HINT.to_owned());
             }
             run.warnings.extend(identify::rate_warnings(&run.standings, run.settings.fdr));
+            run.warnings.extend(identify::nameless_warning(labs_with_nameless_hits));
         }
         Ok(run)
-    }
-
-    /// Groups rest on the identified spectra or, in a run too small to have any, the confident ones.
-    pub fn infer_proteins(&mut self, fasta: impl BufRead) -> io::Result<()> {
-        let has_identified = self.counts().identified_spectra > 0;
-        let mut sequences = BTreeMap::new();
-        let mut files = vec![BTreeSet::new(); self.settings.files.len()];
-        for psm in self.psms() {
-            let is_accepted =
-                if has_identified { psm.spectrum.q_values.identified } else { psm.is_confident() };
-            if let Some(sequence) = sequence_of(&psm.target.peptide) {
-                if is_accepted {
-                    files[psm.spectrum.scan.file].insert(sequence.clone());
-                }
-                *sequences.entry(sequence).or_default() |= is_accepted;
-            }
-        }
-        for sequence in self.variants.iter().flat_map(VariantSearch::sequences) {
-            sequences.entry(sequence).or_default();
-        }
-        self.proteins = Proteins::infer_from_files(fasta, &sequences, &files)?;
-        if !has_identified && !self.proteins.groups.is_empty() {
-            self.warnings.push(
-                "No spectrum is identified, so the protein groups rest on confident matches. They \
-                 are only candidates."
-                    .to_owned(),
-            );
-        } else if let count @ 1.. =
-            tsv::groups(self).filter(|it| !tsv::has_identified_peptide(&it.1)).count()
-        {
-            self.warnings.push(format!(
-                "{count} of {} protein groups have no identified peptide. They are only candidates, \
-                 and results.mztab leaves them out.",
-                self.proteins.groups.len()
-            ));
-        }
-        let accepted = Vec::from_iter(sequences.iter().filter(|each| *each.1).map(|each| each.0));
-        let absent = accepted.iter().filter(|each| !self.proteins.occurrences.contains_key(**each));
-        let absent = absent.count();
-        if absent * 2 > accepted.len() {
-            self.warnings.push(format!(
-                "{absent} of {} accepted sequences are in no protein of the file given with --fasta. \
-                 Is it of the right organism?",
-                accepted.len()
-            ));
-        }
-        Ok(())
     }
 
     /// Takes in the labs that a later check for withdrawals lacked, each with its reason.
@@ -298,6 +259,8 @@ impl Identification {
         for (name, count) in json!(self.counts()).as_object().into_iter().flatten() {
             object[name] = count.clone();
         }
+        object["protein_specificity"] =
+            json!(self.settings.fasta.as_ref().map(|_| self.specificity()));
         object["files"] = json!(self.files);
         object["warnings"] = json!(self.warnings);
         if let Some(variants) = &self.variants {

@@ -95,6 +95,7 @@ fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         }),
         ("modifications", &null),
         ("protein_coverage", &|(group, _)| format!("{:.4}", first(group).coverage)),
+        ("opt_global_specificity", &|_| run.specificity().to_owned()),
     ];
     table(out, ["\nPRH\t", "PRT\t"], columns, identified_groups(run))
 }

@@ -69,6 +69,7 @@ pub(super) struct AcquisitionFields {
     profile: Option<bool>,
     ion_trap: Option<bool>,
     isolation_width: Option<f64>,
+    is_in_cycle: bool,
 }
 
 #[derive(Serialize, Deserialize)]

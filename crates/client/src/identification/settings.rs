@@ -10,6 +10,7 @@ use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 pub struct Settings {
     pub files: Vec<PathBuf>,
     pub fasta: Option<PathBuf>,
+    pub background: Option<PathBuf>,
     pub fdr: f64,
     /// A request without spectra, and what it resolves to.
     pub request: SearchRequest,
@@ -18,7 +19,8 @@ pub struct Settings {
 
 impl Settings {
     /// The fields of [`Settings::to_json`] that are not options of a search.
-    pub const OWN_FIELDS: [&str; 5] = ["files", "fasta", "fdr", "confident_margin", "version"];
+    pub const OWN_FIELDS: [&str; 6] =
+        ["files", "fasta", "background", "fdr", "confident_margin", "version"];
 
     /// All that bears on the result, defaults included.
     pub fn to_json(&self) -> serde_json::Map<String, Value> {
@@ -34,6 +36,9 @@ impl Settings {
         all["k"] = self.options.k.into();
         all["files"] = self.files.iter().map(|file| file.to_string_lossy()).collect();
         all["fasta"] = self.fasta.as_ref().map(|file| file.to_string_lossy()).into();
+        if let Some(background) = &self.background {
+            all["background"] = background.to_string_lossy().into();
+        }
         all["fdr"] = self.fdr.into();
         all["confident_margin"] = identify::CONFIDENT_MARGIN.into();
         all["version"] = env!("CARGO_PKG_VERSION").into();

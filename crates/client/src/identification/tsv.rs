@@ -57,11 +57,17 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
         ("stale_members", &|psm| psm.spectrum.stale_members.to_string()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
         ("context", &|psm| cell(&psm.spectrum.context)),
+        ("background", &|psm| cell(run.background_of(&psm.target.peptide).unwrap_or_default())),
         ("spec_id", &|psm| pin::spec_id(&names, &psm.spectrum.scan, &psm.spectrum.id, false)),
     ];
-    // `deposit` needs the last only if `id` does not say which spectrum a row is of.
-    let wanted = columns.len() - usize::from(!repeats_a_title(run));
-    table(out, ["", ""], &columns[..wanted], run.psms())
+    let mut columns = columns.to_vec();
+    columns.retain(|column| match column.0 {
+        // `deposit` needs it only if `id` does not say which spectrum a row is of.
+        "spec_id" => repeats_a_title(run),
+        "background" => run.background.is_some(),
+        _ => true,
+    });
+    table(out, ["", ""], &columns, run.psms())
 }
 
 pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
@@ -83,8 +89,12 @@ pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<
         ("labs", &|it| cell(&it.labs())),
         ("status", &|_| run.summary.status.as_str().to_owned()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
+        ("background", &|it| {
+            cell(run.background_of(&it.best().target.peptide).unwrap_or_default())
+        }),
     ];
-    table(out, ["", ""], columns, run.peptides())
+    let wanted = columns.len() - usize::from(run.background.is_none());
+    table(out, ["", ""], &columns[..wanted], run.peptides())
 }
 
 /// Each protein group with its confident spectra.
@@ -129,6 +139,7 @@ pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<
         }),
         ("status", &|_| run.summary.status.as_str().to_owned()),
         ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
+        ("specificity", &|_| run.specificity().to_owned()),
     ];
     table(out, ["", ""], columns, groups(run))
 }

@@ -127,7 +127,8 @@ impl Columns {
         }
         if readers <= Readers::Of040 {
             places.retain(|role, _| {
-                ![Role::Validation, Role::Confidence, Role::Rescored].contains(role)
+                ![Role::Validation, Role::Confidence, Role::Rescored, Role::MassError]
+                    .contains(role)
             });
         }
         let q_value = declared.q_value.as_deref();

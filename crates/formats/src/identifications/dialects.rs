@@ -181,7 +181,12 @@ const PERCOLATOR: Dialect = Dialect {
 /// The PIN of `spectramesh identify`, in which the evidence decides between a target and its decoy.
 const OUR_PIN: Dialect = Dialect {
     required: &["specid", "margin", "evidence", "cosinerank"],
-    columns: &[(Mass, "expmass"), (Margin, "margin"), (Evidence, "evidence")],
+    columns: &[
+        (Mass, "expmass"),
+        (Margin, "margin"),
+        (Evidence, "evidence"),
+        (MassError, "absoluteppm"),
+    ],
     notation: Notation::Percolator,
 };
 

@@ -17,6 +17,21 @@ const TAIL_SCALE: f64 = 0.06;
 /// The share of a file's confident matches that may be expected by chance.
 const MOST_BY_CHANCE: f64 = 0.02;
 
+/// The precursors of true matches lie within about this of their peptides.
+const USUAL_ERROR_PPM: f64 = 10.0;
+/// A larger error is that of an analyser which is too coarse for it to tell anything.
+const MOST_TELLING_PPM: f64 = 100.0;
+
+/// A target's margin as it counts in the q-values. A weak match is often a second peptide that was
+/// isolated with the precursor, which no decoy models. Its mass then lies anywhere in the window, so
+/// it counts for less the further off that is. `journal/weak-matches.md` has the measurements.
+pub fn counted_margin(margin: f64, mass_error_ppm: f64) -> f64 {
+    match margin < CONFIDENT_MARGIN && mass_error_ppm.abs() <= MOST_TELLING_PPM {
+        true => margin * (-0.5 * (mass_error_ppm / USUAL_ERROR_PPM).powi(2)).exp(),
+        false => margin,
+    }
+}
+
 /// The least margin of a confident match, or infinity if the file has none. `winners` are those of
 /// one whole file: each margin as it counts in the q-values, and whether it is a decoy's.
 pub fn least_confident_margin(winners: impl IntoIterator<Item = (f64, bool)>) -> f64 {

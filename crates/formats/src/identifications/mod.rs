@@ -27,7 +27,7 @@ use std::path::Path;
 pub use self::annotated::{AnnotatedRun, LeftOut};
 pub use self::columns::ColumnChoice;
 pub use self::confidence::{Confidence, DECOY_MARGIN_FACTOR, WRONG_TARGETS_PER_DECOY};
-pub use self::least_margin::least_confident_margin;
+pub use self::least_margin::{counted_margin, least_confident_margin};
 use self::locate::locate;
 pub use self::pin_id::PinId;
 pub use self::runs::{path_as_text, run_path, run_stem};

@@ -33,6 +33,8 @@ pub(super) enum Role {
     Probability,
     Margin,
     Evidence,
+    /// The size of the precursor's error in ppm, in our own PIN.
+    MassError,
     Rank,
     /// `Rejected`, or another word.
     Verdict,

@@ -28,7 +28,16 @@ pub struct PlacedModification {
     pub mass: Option<f64>,
 }
 
+pub(super) fn has_known_residue(residues: &[u8]) -> bool {
+    residues.iter().any(|it| !b"BJXZ".contains(it))
+}
+
 impl Composition {
+    /// As [`super::Peptide::has_known_residue`].
+    pub fn has_known_residue(&self) -> bool {
+        has_known_residue(self.sequence.as_bytes())
+    }
+
     pub fn of(peptide: &str) -> Result<Self, PeptideError> {
         Self::within(peptide, usize::MAX)
     }

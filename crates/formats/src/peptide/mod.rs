@@ -394,7 +394,7 @@ impl Draft {
             charge: self.charge,
             known_mass,
             has_hidden_mass,
-            has_known_residue: self.residues.iter().any(|it| !b"BJXZ".contains(it)),
+            has_known_residue: composition::has_known_residue(&self.residues),
             is_read_anew: self.is_read_anew,
             other_readings: Vec::new(),
         })

@@ -40,6 +40,7 @@ fn an_mzml_says_how_a_scan_was_measured_and_may_give_only_its_window() {
         profile: Some(true),
         ion_trap: Some(false),
         isolation_width: Some(25.0),
+        is_in_cycle: false,
     };
     assert_eq!(query.acquisition, expected);
     assert_eq!(acquisition(&file("instrumentConfigurationRef='b'", "")).ion_trap, Some(true));
@@ -54,4 +55,22 @@ fn mascot_allows_masses_before_the_first_entry_and_a_comment_after_pepmass() {
     };
     assert_eq!(query.as_ref().unwrap().spectrum.precursor_mz, 400.5);
     assert_problem(&queries(format!("PEPMASS=300\n100 1\nEND IONS\n{entry}"))[0], "no entry");
+}
+
+#[test]
+fn a_run_of_wide_or_fixed_windows_gets_a_warning_of_dia() {
+    let warns = |half_width: &str, windows: u32| {
+        let scans = (0..60).map(|number| {
+            let centre = (400 + 4 * (number % windows)).to_string();
+            let window = [("1000827", &*centre), ("1000828", half_width), ("1000829", half_width)];
+            let window = window.map(|(term, value)| parameter(term, value)).concat();
+            scan(7, "", &plain_arrays()).replace("<precursor>", &format!("<precursor>{window}"))
+        });
+        let file = run_of(&String::from_iter(scans));
+        let mut reader = spectramesh_formats::read_queries(file.as_bytes(), "run").unwrap();
+        assert_eq!(reader.by_ref().flatten().count(), 60);
+        reader.warnings().iter().any(|it| it.to_string().contains("as in DIA"))
+    };
+    assert!(warns("12.5", 60) && warns("2", 10));
+    assert!(!warns("2", 50) && !warns("0.7", 60));
 }

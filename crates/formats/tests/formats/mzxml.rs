@@ -14,6 +14,7 @@ fn nested_ms2_scans_are_read_with_how_they_were_measured() {
         profile: Some(true),
         ion_trap: Some(false),
         isolation_width: Some(1.6),
+        is_in_cycle: false,
     };
     assert_eq!(first.acquisition, expected);
     let spectrum = &second.spectrum;

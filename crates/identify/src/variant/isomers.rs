@@ -4,11 +4,11 @@
 use formats::Composition;
 use spectra::Peaks;
 
-use super::{Comparison, LEAD_OF_TWO_SUBSTITUTIONS, RESIDUE_MASSES, USUAL_LEAD, is_residue};
+use super::{
+    Comparison, LEAD_OF_TWO_SUBSTITUTIONS, MOST_BONDS_BETWEEN, RESIDUE_MASSES, USUAL_LEAD,
+    is_residue,
+};
 use crate::ions::{PROTON, WATER, fragment_charges, has_peak};
-
-/// Two changes that lie further apart seldom leave enough ions for a confident match.
-const MOST_BONDS_BETWEEN: usize = 6;
 
 impl Comparison<'_> {
     /// The first of `residues` gains what a later one loses, as from VT to SL, or from VEF to FEV.

@@ -28,13 +28,16 @@ const LEAD_IN_PLACE_OF_ISOTOPE: i32 = 1;
 const USUAL_LEAD: i32 = 2;
 const LEAD_OF_TWO_SUBSTITUTIONS: i32 = 3;
 
-static RESIDUE_MASSES: LazyLock<Vec<f64>> = LazyLock::new(|| {
+/// Two changes that lie further apart seldom leave enough ions for a confident match.
+pub(crate) const MOST_BONDS_BETWEEN: usize = 6;
+
+pub(crate) static RESIDUE_MASSES: LazyLock<Vec<f64>> = LazyLock::new(|| {
     let all = "GASPVTCLNDQKEMHFRYWC[Carbamidomethyl]C[Carboxymethyl]M[Oxidation]R[Deamidated]";
     let all = Composition::of(all).expect("it is ProForma");
     all.residue_masses().into_iter().flatten().collect()
 });
 
-fn is_residue(mass: f64) -> bool {
+pub(crate) fn is_residue(mass: f64) -> bool {
     RESIDUE_MASSES.iter().any(|it| (it - mass).abs() < SAME_MASS)
 }
 

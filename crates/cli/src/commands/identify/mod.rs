@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Proteins to find the peptides in, gzipped or not.
     #[arg(long, value_name = "FILE")]
     fasta: Option<PathBuf>,
+    /// The other proteins that the sample can have, such as the host's. A peptide that they have too counts for no protein of --fasta.
+    #[arg(long, value_name = "FILE", requires = "fasta")]
+    background: Option<PathBuf>,
     /// Also look for peptides that differ from a library's by one substitution or modification.
     // It found about 180 of 248 planted variants, which a plain search cannot find. It is off because
     // it needs a FASTA file, takes up to three more spectra of the budget for each, and gives no error
@@ -123,7 +126,7 @@ impl Arguments {
         let options =
             identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
         let (files, fasta) = (self.files.clone(), self.fasta.clone());
-        Ok(Settings { files, fasta, fdr, request, options })
+        Ok(Settings { files, fasta, background: self.background.clone(), fdr, request, options })
     }
 
     fn proteins(&self, request: &SearchRequest) -> anyhow::Result<Option<GivenProteins>> {
@@ -137,12 +140,18 @@ impl Arguments {
         Ok(Some(GivenProteins {
             variants: variants.transpose()?,
             fasta: open_fasta(path, "--fasta")?,
+            background: self
+                .background
+                .as_ref()
+                .map(|it| open_fasta(it, "--background"))
+                .transpose()?,
         }))
     }
 }
 
 struct GivenProteins {
     fasta: Box<dyn BufRead>,
+    background: Option<Box<dyn BufRead>>,
     variants: Option<VariantPlan>,
 }
 
@@ -275,7 +284,11 @@ fn identify_into_folder(
             after.check_counts(&request, &summary.coverage, &credentials)?;
         }
     }
-    if let Some(GivenProteins { fasta, .. }) = proteins {
+    if let Some(GivenProteins { fasta, background, .. }) = proteins {
+        if let Some(background) = background {
+            run.mark_background(background)
+                .context("cannot use the file given with --background")?;
+        }
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
     run.write(folder).with_context(cannot_write)?;
@@ -448,6 +461,9 @@ fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
         Some(1) => eprintln!("There is 1 protein group."),
         Some(groups) => eprintln!("There are {groups} protein groups."),
         None => {}
+    }
+    if let Some(words) = run.specificity_in_words() {
+        eprintln!("{words}");
     }
     if let Some(variants) = &run.variants {
         let (searched, confident) = (variants.summary.spectra, variants.confident());

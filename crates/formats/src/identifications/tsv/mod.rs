@@ -100,7 +100,11 @@ pub(super) fn read(
             return Err(at_line("the row is shorter than the first".to_owned()).into());
         }
         let cells = Cells { row: &row, columns: &columns, rules };
-        let Some(found) = cells.read(&metadata, table).map_err(at_line)? else { continue };
+        let Some(mut found) = cells.read(&metadata, table).map_err(at_line)? else { continue };
+        let error = row.number(columns.of(Role::MassError)).map_err(at_line)?;
+        if let (Some(score), Some(error), false) = (&mut found.score, error, found.decoy) {
+            score.loss = -super::counted_margin(-score.loss, error);
+        }
         let evidence = row.number(columns.of(Role::Evidence)).map_err(at_line)?;
         match last.take() {
             Some((rivals @ Some(_), rival))
