@@ -8,7 +8,7 @@ use crate::operator::*;
 /// The third entry's precursor is that of `ACCK` with both cysteines alkylated.
 const LIBRARY: &str = "\
 BEGIN IONS\nTITLE=DECOY_a\nPEPMASS=235.634\nCHARGE=2+\nSEQ=PEPK\n200.1 5\nEND IONS
-BEGIN IONS\nTITLE=b\nPEPMASS=235.634\nCHARGE=2+\nSEQ=PEPK\nUSI==cmd|'/c calc'!A1\n200.1 5\nEND IONS
+BEGIN IONS\nTITLE=b\nPEPMASS=235.634\nCHARGE=2+\nSEQ=PEPK\nUSI=mzspec:PXD1;=cmd|'/c calc'!A1\n200.1 5\nEND IONS
 BEGIN IONS\nTITLE=c\nPEPMASS=269.6092\nCHARGE=2+\nSEQ=ACCK\n200.1 5\nEND IONS
 ";
 
@@ -41,7 +41,7 @@ async fn a_fixed_modification_is_asked_for_and_searched_and_no_report_does_harm(
         table.lines().find(|row| row.contains(peptide)).unwrap().split('\t').collect();
     assert_eq!(row[12], "2", "an entry keeps its index");
     for report in [table, search("hits.mztab").await] {
-        assert!(report.contains("\t'=cmd") && !report.contains("\t=cmd"), "{report}");
+        assert!(report.contains(";'=cmd") && !report.contains(";=cmd"), "{report}");
     }
 
     fs::write(operator.path("run.txt"), LIBRARY).unwrap();
