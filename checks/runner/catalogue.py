@@ -55,7 +55,7 @@ class Catalogue:
         self.timed: dict[str, str] = self.bugs.pop("timed")
         self.slow: dict[str, str] = self.bugs.pop("slow", {})
         self.earlier: dict[str, list[str]] = self.bugs.pop("earlier")
-        self.open = {bug for bug, entry in self.bugs.items() if entry.get("open")}
+        self.open = {bug for bug, entry in self.bugs.items() if entry.get("open") or entry.get("limit")}
 
     def probes(self) -> list[Probe]:
         shown: dict[str, list[str]] = {name: [] for name in self.earlier}

@@ -6,7 +6,8 @@ from pathlib import Path
 from typing import Any
 
 ID = r"[A-Z]\d+"
-KEYS = {"open", "probes", "mended", "tests", "untested"}
+KEYS = {"open", "limit", "probes", "mended", "tests", "untested"}
+LIMITS = "docs/reference/inherent-limits.md"
 
 Pages = dict[str, list[str]]
 """The ids that each page of journal/bugs stands for."""
@@ -18,7 +19,7 @@ def pages_in_readme(readme: str) -> Pages:
 
 
 def open_pages_in_index(index: str) -> Pages:
-    rows = re.findall(rf"(?m)^\| ({ID}[^|]*) \| .*\]\((\S+)\) \|$", index.partition("\n## Fixed")[0])
+    rows = re.findall(rf"(?m)^\| ({ID}[^|]*) \| .*\]\((\S+)\) \|$", index.partition("\n## Open\n")[2].partition("\n## ")[0])
     return {page: re.findall(ID, ids) for ids, page in rows}
 
 
@@ -33,7 +34,10 @@ def disagreements(bugs: dict[str, Any], root: Path) -> Iterator[str]:
         if not bugs.get(ids[0], {}).get("open"):
             yield f"{ids[0]} is open in journal/bugs/README.md, and not in bugs.toml"
 
+    limits = (root / LIMITS).read_text()
     for bug, entry in bugs.items():
+        if entry.get("limit") and (entry.get("open") or f"/journal/bugs/{bug}-" not in limits):
+            yield f"{bug} is a limit in bugs.toml, so it needs a proof in {LIMITS}, and is not open"
         yield from (f"{key} stands inside the table of {bug}" for key in entry.keys() - KEYS)
         if bug != "older" and not any(root.glob(f"journal/bugs/{bug}-*.md")):
             yield f"{bug} has no page in journal/bugs"

@@ -81,7 +81,7 @@ A new connection does not show its rate, so the gateway must assume one.
 Refusing every answer beyond the room would close the bug. But then no deadline would get a program of 0.3.0, or `curl`, a full batch with `k` = 100 from an older kernel, nor a default batch with USIs.
 A 413 would have made clients of 0.3.0 split too, but a refusal must be 429 or 503.
 
-**So D5 stays open for a link that is slower than assumed, or that stops** (`long_answer_is_cut_on_a_crawling_link.py`).
+**So D5 stays as a limit for a link that is slower than assumed, or that stops** (`long_answer_is_cut_on_a_crawling_link.py`).
 
 The tests are `long_answer_is_cut_on_a_slow_link.py`, the last two in `gateway/deadline.rs`, and `a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits` in `client/tests/failover.rs`.
 The older test of round trips had 4,000 hits in 600 KB, which is now refused. It has the same bytes in 2,000 hits.

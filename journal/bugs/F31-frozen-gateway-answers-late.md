@@ -2,7 +2,7 @@
 
 Found by the promise check.
 
-**It is open, and no gateway can fix it.**
+**No gateway can fix it,** so it is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 ## How it showed
 

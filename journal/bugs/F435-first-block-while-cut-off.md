@@ -1,6 +1,6 @@
 # F435: a lab that blocks its first researcher while it is cut off still shows them its bins
 
-Found by the promise check, seed 7105. This bug is open.
+Found by the promise check, seed 7105. It is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K20: A table's row is saved on another peptide's spectrum
 
-It is what is left of [F563](F563-a-few-foreign-rows-pass.md), as the developer of [the check of ions](../dialects.md) recorded. It is open.
+It is what is left of [F563](F563-a-few-foreign-rows-pass.md), as the developer of [the check of ions](../dialects.md) recorded. It is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 A table mixes in rows of another run, and does not name its runs. A row is saved if it has the mass and four ions of the spectrum of its number. About one foreign row in a thousand has the mass.
 Of shuffled isomers 7% have the ions, a third at 0.5 Da, and all pass with `--skip-ion-check`.

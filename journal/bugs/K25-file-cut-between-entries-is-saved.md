@@ -1,6 +1,6 @@
 # K25: A text file that is cut exactly between two entries is saved as whole
 
-It is what is left of [F70](F70-cut-table.md), as its developer recorded. It is open.
+It is what is left of [F70](F70-cut-table.md), as its developer recorded. It is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # K26: A true match is left out of a deposit
 
-It is the cost of the fixes of F642 and F835, as their developer and a tester recorded. It is open in part.
+It is the cost of the fixes of F642 and F835, as their developer and a tester recorded. The rest is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 | How it shows | Why it stays |
 |---|---|

@@ -1,6 +1,6 @@
 # K30, K39: Faulty memory, or a member that lies, can make an answer wrong
 
-They were found by reading. [The promises](../../docs/reference/promises.md) and [the privacy page](../../docs/reference/privacy.md) admit both. They are open.
+They were found by reading. [The promises](../../docs/reference/promises.md) and [the privacy page](../../docs/reference/privacy.md) admit both. They are [an inherent limit](../../docs/reference/inherent-limits.md).
 
 ## How it shows
 

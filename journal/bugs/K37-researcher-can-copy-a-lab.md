@@ -1,6 +1,6 @@
 # K37: A permitted researcher can slowly copy a lab
 
-It was found by our own trials, which [the privacy page](../../docs/reference/privacy.md) reports. It is open.
+It was found by our own trials, which [the privacy page](../../docs/reference/privacy.md) reports. It is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # K41: A daily budget is granted again after a cut or a lost disk
 
-It was found by reading, and the guide to access admits it. The loss of a data disk is fixed, and the rest is open.
+It was found by reading, and the guide to access admits it. The loss of a data disk is fixed, and the rest is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 ## How it shows
 

@@ -29,7 +29,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | X47 | [A replacement stays synthetic although its SDRF file says `not synthetic`](X47-replacement-stays-synthetic-against-its-sheet.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
-| K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | K85 | [Most tokens that a large sheet replaces go on working at a cut-off gateway](K85-large-sheet-misses-a-cut-off-gateway.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
@@ -46,13 +45,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14 | [Tests were eased after they failed, and some things were never checked](T1-tests-were-eased.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
-| K37 | [A permitted researcher can slowly copy a lab](K37-researcher-can-copy-a-lab.md) |
-| K30, K39 | [Faulty memory, or a member that lies, can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
 | N14 | [A heavy load that comes in bursts is still refused long after a fault](N14-load-in-bursts-is-refused-after-a-fault.md) |
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
-| F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
 | F1333 | [A lab of three whose peers get no CPU is `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
@@ -61,19 +57,30 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | W191 | [Stored entries that name no peptide can crowd a match out of the ten hits](W191-nameless-entries-crowd-matches-out.md) |
 | K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
-| K20 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
-| K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
-| K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-| M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
 ## Shown to have no fix
 
 | Id | What happened |
 |---|---|
-| D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
+
+## Inherent limits
+
+[What no release can cure](../../docs/reference/inherent-limits.md) has the proof of each.
+
+| Id | What happens |
+|---|---|
+| K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
+| M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
+| K20 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
+| K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
+| D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
+| K30, K39 | [Faulty memory, or a member that lies, can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
+| K37 | [A permitted researcher can slowly copy a lab](K37-researcher-can-copy-a-lab.md) |
+| F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
+| K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 
 ## Fixed
 

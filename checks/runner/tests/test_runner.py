@@ -158,11 +158,13 @@ class KnownIssues(unittest.TestCase):
     PAGE = "K1-it.md"
     LINE, ROW = f"- It breaks ([K1, K2](journal/bugs/{PAGE})).\n", f"| K1, K2 | [It breaks]({PAGE}) |\n"
 
-    def count(self, line=LINE, row=ROW, **entry):
+    def count(self, line=LINE, row=ROW, proof="", **entry):
         with tempfile.TemporaryDirectory() as scratch:
             (pages := Path(scratch, "journal/bugs")).mkdir(parents=True)
             (pages / self.PAGE).touch()
-            (pages / "README.md").write_text(f"## Open\n{row}\n## Fixed\n| A1 | [It broke](A1-it.md) |\n")
+            (pages / "README.md").write_text(f"\n## Open\n{row}\n## Fixed\n| A1 | [It broke](A1-it.md) |\n")
+            (limits := Path(scratch, known_issues.LIMITS)).parent.mkdir(parents=True)
+            limits.write_text(proof)
             Path(scratch, "README.md").write_text(f"\n## Known issues\n{line}")
             return len([*known_issues.disagreements({"K1": {"open": True, "probes": ["it"]} | entry}, Path(scratch))])
 
@@ -170,6 +172,10 @@ class KnownIssues(unittest.TestCase):
         self.assertEqual(self.count(), 0)
         for change in ({"line": ""}, {"row": ""}, {"line": "", "row": ""}, {"line": self.LINE.replace(", K2", "")}, {"open": False}):
             self.assertTrue(self.count(**change), change)
+
+    def test_a_limit_needs_its_proof(self):
+        limit = {"line": "", "row": "", "open": False, "limit": True}
+        self.assertEqual([self.count(**limit), self.count(**limit, proof=f"(../../journal/bugs/{self.PAGE})")], [1, 0])
 
     def test_an_open_bug_needs_a_test_that_exists_or_a_reason(self):
         ways = [{}, {"tests": ["README.md: gone"]}, {"tests": ["README.md: breaks"]}, {"untested": "why"}]
