@@ -1,16 +1,21 @@
 # G35: A late write puts the directory's copy of a context back under a lost key
 
-The lab's simulation found it among 800,000 new schedules (seeds 41019953, 41091080, 41122500 and 41123243 of `no_confirmed_context_is_undone_or_lost`). It is open, no fix has been tried, and it has not been shown on real processes.
-
-## How it shows
-
-A node sends a context to the directory, and stops. It starts with a new key, and seals its contexts anew. Only then does the first request arrive, and the directory's copy is under the old key again.
-The lab still has the context, and seals it anew at its next start. It is lost only if the lab's disks are lost before that.
+The lab's simulation found it. A node sent a context to the directory, stopped, and started with a new key. It encrypted its contexts anew, and only then did the first request arrive.
+The directory's copy was under the old key again, and a lost disk then lost the context. Seed 52035139 left a copy under a lost key without any late write.
 
 ## Cause
 
-The directory takes a copy of the same version in place of the one that it has, since that is how a context is sealed anew. It cannot tell which of two keys is the later.
+A key ended with its certificate, so the lab had to move every copy to a living key. The directory cannot tell which of two keys is the later.
+
+## Fix
+
+A lab never loses a key (`lab/storage/name_keys.rs`). Each node keeps the growing set in `data_dir` and beside its private key, and peers merge their sets. It then does not matter which key a copy is under.
+We deleted the watch for names and contexts that no living key opens, and the forgetting of a revoked peer's key.
+
+One line of it stays. A lab that is restored from `log/` and `ledger`, without any of its keys, gives the directory the contexts that it has and cannot open there. Without that, its next lost disk would lose them.
+
+It costs one thing: a stolen disk now has the keys of the thief's former peers too. They open only the directory's copies, which a revoked node is not given.
 
 ## Tests
 
-`a_context_stays_under_the_new_key` is expected to fail.
+`a_late_write_under_a_lost_key_loses_no_context`. In the simulation a new key takes the node's whole folder of keys with it.

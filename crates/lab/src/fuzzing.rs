@@ -10,13 +10,15 @@ use crate::machine::{Boot, Event, LabMachine, Request, RequestId};
 pub use crate::replication::link::Message;
 use crate::search_log::SearchLog;
 use crate::storage::encrypted_names::EncryptedNames;
+use crate::storage::name_keys::NameKeys;
 use crate::storage::ledger_file::LedgerFile;
 use crate::storage::policy_file;
 
 /// What the nodes of one lab say to each other.
 pub fn lab_messages(bytes: &[u8]) {
     let Ok(Message::Compare(theirs, ..)) = Message::decode(bytes) else { return };
-    theirs.records.iter().for_each(|record| drop(EncryptedNames::of_node("key").open(record)));
+    let names = EncryptedNames { keys: NameKeys::in_memory("key") };
+    theirs.records.iter().for_each(|record| drop(names.open(record)));
     start_and_handle(Boot::default(), Event::Request(RequestId(0), Request::Compare(*theirs)));
 }
 

@@ -78,14 +78,14 @@ impl PeerService {
         let storage = self.driver.storage();
         match link.next_question(IDLE).await? {
             Message::Compare(theirs, name_key, _) => {
-                storage.names.add_peers_key(name_key);
+                storage.add_name_keys(&[name_key]);
                 // It may wait for the ledger's write.
                 let answer =
                     self.while_disk_works(link, 0, self.driver.request(Request::Compare(*theirs)));
                 let Ok(Response::Compared(own)) = answer.await else {
                     unreachable!("a comparison is always answered")
                 };
-                link.send(Message::Compare(own, storage.names.own_key, storage.memory.capacity()))
+                link.send(Message::Compare(own, storage.names.keys.own, storage.memory.capacity()))
                     .await
             }
             // The sender's record may be one that a restore has undone. So it is not heeded.
@@ -96,6 +96,10 @@ impl PeerService {
             },
             Message::AskUsage { cursor, waits } => {
                 budgets::answer(&self.access, link, cursor, waits).await
+            }
+            Message::NameKeys(theirs) => {
+                storage.add_name_keys(&theirs);
+                link.send(Message::NameKeys(storage.names.keys.all())).await
             }
             Message::FollowNotices => notices::answer(&self.notices, link).await,
             Message::WantHashes(wanted) => withdrawn_hashes::answer(storage, link, wanted).await,

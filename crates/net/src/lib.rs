@@ -52,7 +52,7 @@ pub use file::{replace_file, replace_file_for};
 pub use identity::{Identity, MESH_HOST, Revoked, Role, Service};
 pub use level::Level;
 pub use metrics::{Histogram, Labels, Metrics};
-pub use name_keys::name_key_of;
+pub use name_keys::{add_name_keys, name_key_of, read_name_keys};
 pub use pulse::Pulse;
 pub use receiver::{FrameReceiver, Received};
 pub use sender::{FrameSender, SendError};

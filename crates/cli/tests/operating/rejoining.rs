@@ -90,7 +90,10 @@ async fn join_loses_no_key_that_it_finds() {
 
     fs::remove_file(operator.path("hill/node.toml")).unwrap();
     operator.run(&format!("{JOIN} new.token"));
-    assert_eq!(files.former_name_keys().unwrap(), [net::name_key_of(&key)]);
+    assert_eq!(
+        net::read_name_keys(&files.former_name_keys_path()).unwrap(),
+        [net::name_key_of(&key)]
+    );
 }
 
 #[tokio::test]

@@ -20,10 +20,6 @@ pub async fn run(driver: Arc<Driver>, directory: DirectoryClient) {
     // By then the peers have been tried, which have the keys to the names that they sealed.
     driver.until(|status| status.has_names && status.is_open && status.may_serve).await;
     driver.until(|status| status.health != Health::CatchingUp).await;
-    // A name that is sealed anew has no such digest.
-    while driver.query(|machine| machine.is_resealing()) {
-        sleep(RETRY).await;
-    }
     note_entries(&driver, &directory).await;
 }
 
@@ -35,7 +31,7 @@ async fn note_entries(driver: &Arc<Driver>, directory: &DirectoryClient) {
             Vec::from_iter(records.into_iter().filter_map(|record| with_entries(disk, record)))
         });
         let records = reading.await;
-        // Without their contexts, which may have been sealed anew since they were read.
+        // Without their contexts, which may have been corrected since they were read.
         let bare =
             |it: &RecordedDeposit| (it.digest, SealedName::of_parts(it.name.parts().0, None));
         let names = Vec::from_iter(records.iter().map(bare));

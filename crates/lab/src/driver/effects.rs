@@ -75,7 +75,9 @@ impl Effects {
                         let from_file = || disk.library.verify(digest).ok().map(|file| file.name);
                         disk.library.name_of(digest).or_else(from_file)
                     };
-                    Vec::from_iter(all.into_iter().filter_map(|it| disk.names.reseal(it, name_of)))
+                    Vec::from_iter(
+                        all.into_iter().filter_map(|it| disk.names.seal_record(it, name_of)),
+                    )
                 });
                 let records = sealing.await;
                 let names = Vec::from_iter(records.iter().map(|it| (it.digest, it.name.clone())));
@@ -113,10 +115,7 @@ impl Effects {
                 Event::Published(directory.in_era(era).publish(count).await)
             }
             Action::Compare(peer, own) => match compare(peer, own).await {
-                Err(LinkError::Revoked(_)) => {
-                    peers[peer].forget_name_key();
-                    Event::PeerRevoked(peer)
-                }
+                Err(LinkError::Revoked(_)) => Event::PeerRevoked(peer),
                 answer => Event::Compared(
                     peer,
                     answer.map_err(|error| format!("{}: {error}", peers[peer].address)),

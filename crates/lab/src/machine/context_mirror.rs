@@ -2,8 +2,6 @@
 //!
 //! A node reads the names of all its records when it starts, while it already serves, and the contexts
 //! come with them. It does so again in each new era, and gives back those that a restore has lost.
-//! Whatever no present key opens is *resealed*, as soon as the node has it and has tried its peers,
-//! which bring their keys.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -14,10 +12,8 @@ use library::Digest;
 use super::contexts::VersionedContext;
 use super::contexts::versions::{Basis, changes, copied, uncopied};
 use super::directory_reconciler::DirectoryReconciler;
-use super::inventory::Inventory;
 use super::ledger::Ledger;
-use super::peers::Peers;
-use super::protocol::{Action, NamesPage, PeerId, ToSeal};
+use super::protocol::{Action, NamesPage, ToSeal};
 use super::rounds::{Rounds, Ticket};
 use super::turn::{RETRY, Turn};
 
@@ -36,16 +32,8 @@ pub struct ContextMirror {
     read_again_at: Option<Instant>,
     /// The era of a dispute that is about to be settled, and its number.
     dispute: Option<(Era, u32)>,
-    /// The peers whose keys are gone.
-    revoked: BTreeSet<PeerId>,
     /// The directory may lack the latest contexts of these deposits.
     due: BTreeSet<Digest>,
-    /// The deposits whose names no key opened, and those whose contexts none did.
-    unnamed: BTreeSet<Digest>,
-    unopened: BTreeSet<Digest>,
-    /// When to look which of those the node has got since.
-    review_at: Option<Instant>,
-    resealable: BTreeSet<Digest>,
     writing: Vec<Digest>,
     retry_at: Option<Instant>,
     /// The latest read had records that could still be dropped, and put back without their contexts.
@@ -70,23 +58,6 @@ impl ContextMirror {
     /// The era in which the directory has all that was to be [written](Self::write) for this deposit.
     pub fn written_in(&self, digest: &Digest) -> Option<Era> {
         self.read_in.filter(|_| !self.due.contains(digest) && !self.writing.contains(digest))
-    }
-
-    pub fn is_resealing(&self, inventory: &Inventory) -> bool {
-        !self.resealable.is_empty()
-            || !self.writing.is_empty()
-            || self.unnamed.iter().any(|it| inventory.holds(it))
-    }
-
-    /// What that peer has sealed must not rest on a key that is only in this node's memory.
-    pub fn on_revoked(&mut self, peer: PeerId) {
-        if self.revoked.insert(peer) {
-            self.reads.ask();
-        }
-    }
-
-    pub fn on_answered(&mut self, peer: PeerId) {
-        self.revoked.remove(&peer);
     }
 
     /// Reads the contexts of the directory's history, which differs from this `number` on.
@@ -121,14 +92,7 @@ impl ContextMirror {
     }
 
     /// `era` is the one in which the directory has all of the ledger's records, if that is known.
-    pub fn step(
-        &mut self,
-        era: Option<Era>,
-        inventory: &Inventory,
-        peers: &Peers,
-        turn: &mut Turn,
-    ) {
-        let ledger = inventory.ledger();
+    pub fn step(&mut self, era: Option<Era>, ledger: &Ledger, turn: &mut Turn) {
         if self.is_calling || ledger.has_left() {
             return;
         }
@@ -152,33 +116,13 @@ impl ContextMirror {
             self.is_calling = true;
             return turn.act(Action::ReadNames { after });
         }
-        if peers.are_all_tried(Ticket::FIRST) {
-            self.review(inventory, turn);
-        }
-        let due = std::iter::from_fn(|| Some((self.due.pop_first()?, true)));
-        let resealable = std::iter::from_fn(|| Some((self.resealable.pop_first()?, false)));
-        let all = due.chain(resealable).filter_map(|(it, is_due)| to_seal(&it, is_due, ledger));
+        let all = std::iter::from_fn(|| self.due.pop_first()).filter_map(|it| to_seal(&it, ledger));
         let all = Vec::from_iter(all.take(WRITTEN_AT_ONCE));
         if !all.is_empty() {
             self.writing = all.iter().map(|it| it.record.digest).collect();
             self.is_calling = true;
             turn.act(Action::RecordContexts(era, all));
         }
-    }
-
-    /// A refill may bring the files over hours, so they are not looked for after every event.
-    fn review(&mut self, inventory: &Inventory, turn: &mut Turn) {
-        if self.unnamed.is_empty() && self.unopened.is_empty()
-            || self.review_at.is_some_and(|time| !turn.has_reached(time))
-        {
-            return;
-        }
-        let ledger = inventory.ledger();
-        let has_name = |it: &Digest| inventory.holds(it) || ledger.is_withdrawn(it);
-        let has_context = |it: &Digest| !ledger.contexts().lacking().contains_key(it);
-        self.resealable.extend(self.unnamed.extract_if(.., has_name));
-        self.resealable.extend(self.unopened.extract_if(.., has_context));
-        turn.has_reached(*self.review_at.insert(turn.after(RETRY)));
     }
 
     pub fn on_read(
@@ -190,13 +134,12 @@ impl ContextMirror {
     ) {
         let (era, _) = self.reading.expect("only a read that began can end");
         self.is_calling = false;
-        let NamesPage { page, contexts, unnamed } = match outcome {
+        let NamesPage { page, contexts } = match outcome {
             Ok(names) if names.page.era == era => names,
             Ok(_) => return self.fail(DirectoryError::NewEra, reconciler, turn),
             Err(error) => return self.fail(error, reconciler, turn),
         };
         self.is_provisional |= !page.is_confirmed && page.published < ledger.count();
-        self.unnamed.extend(unnamed);
         let after = page.deposits.last().map_or(page.count, |last| last.number);
         let mut contexts = contexts.into_iter().peekable();
         for record in page.deposits {
@@ -220,7 +163,8 @@ impl ContextMirror {
                     own.iter()
                         .filter(|it| Some(it.version) == theirs)
                         .for_each(|it| ledger.take_context(it));
-                    self.unopened.extend(theirs.map(|_| digest));
+                    // Only a lab that was restored without any of its keys cannot open what it has.
+                    self.due.extend(own.filter(|it| Some(it.version) == theirs).map(|_| digest));
                 }
             }
             let own = ledger.contexts().get(&digest).map(|it| it.version);
@@ -268,18 +212,13 @@ impl ContextMirror {
     }
 }
 
-fn to_seal(digest: &Digest, is_due: bool, ledger: &Ledger) -> Option<ToSeal> {
+fn to_seal(digest: &Digest, ledger: &Ledger) -> Option<ToSeal> {
     let record =
         ledger.record(ledger.number_of(digest)?).filter(|_| !ledger.is_withdrawn(digest))?;
     let context = ledger.context_to_record(digest).cloned();
     let lost = ledger.contexts().lacking().get(digest).copied().map(uncopied);
     let lost = lost.filter(|&lost| context.as_ref().is_none_or(|it| it.version < lost));
-    Some(ToSeal {
-        record: record.clone(),
-        context: context.filter(|_| lost.is_none()),
-        lost,
-        is_due,
-    })
+    Some(ToSeal { record: record.clone(), context: context.filter(|_| lost.is_none()), lost })
 }
 
 /// Two histories have counted their epochs apart, so those say nothing of which context is the later.
@@ -308,12 +247,11 @@ mod tests {
         ledger.append(record(SealedName::of_parts(&[], Some((version, &[0; 28])))));
 
         let (era, mut turn) = (Era::numbered(2), Turn::at(DualClockInstant::now()));
-        let mut inventory = Inventory::new(ledger, Vec::new(), Default::default());
-        mirror.step(Some(era), &inventory, &Peers::new(0), &mut turn);
-        let ledger = inventory.ledger_mut();
+        mirror.step(Some(era), &ledger, &mut turn);
+        let ledger = &mut ledger;
         let deposits = vec![record(SealedName::default())];
         let page = DepositPage { count: 1, deposits, era, ..DepositPage::default() };
-        let page = NamesPage { page, contexts: Vec::new(), unnamed: Vec::new() };
+        let page = NamesPage { page, contexts: Vec::new() };
         mirror.on_read(Ok(page), ledger, &mut Default::default(), &turn);
         !ledger.contexts().lacking().is_empty()
     }
@@ -323,23 +261,7 @@ mod tests {
         let deposits =
             vec![RecordedDeposit { number: 1, digest: [1; 32], name, reading: Reading::of(1) }];
         let page = DepositPage { count: 1, deposits, ..DepositPage::default() };
-        NamesPage { page, contexts: Vec::new(), unnamed: vec![[1; 32]] }
-    }
-
-    #[test]
-    fn a_name_is_sealed_anew_when_its_file_comes() {
-        let (mut mirror, mut turn) = (ContextMirror::default(), Turn::at(DualClockInstant::now()));
-        let mut inventory = Inventory::new(Ledger::default(), vec![], Default::default());
-        let (era, peers, page) = (Some(Era::default()), Peers::new(0), page_of(None));
-        inventory.append(page.page.deposits[0].clone(), &mut turn);
-        mirror.step(era, &inventory, &peers, &mut turn);
-        mirror.on_read(Ok(page), inventory.ledger_mut(), &mut Default::default(), &turn);
-        for is_held in [false, true] {
-            turn.now.monotonic += RETRY;
-            inventory.note_file([1; 32], is_held, &mut turn);
-            mirror.step(era, &inventory, &peers, &mut turn);
-            assert_eq!(matches!(turn.actions.last(), Some(Action::RecordContexts(..))), is_held);
-        }
+        NamesPage { page, contexts: Vec::new() }
     }
 
     #[test]
@@ -353,12 +275,12 @@ mod tests {
         for (own, theirs) in [(&given, &corrected), (&corrected, &given)] {
             let (mut mirror, mut turn) =
                 (ContextMirror::default(), Turn::at(DualClockInstant::now()));
-            let mut inventory = Inventory::new(Ledger::default(), vec![], Default::default());
+            let mut ledger = Ledger::default();
             let read = mirror.read_disputed(Era::default(), 1);
-            mirror.step(None, &inventory, &Peers::new(0), &mut turn);
+            mirror.step(None, &ledger, &mut turn);
             let page =
                 NamesPage { contexts: vec![theirs.clone()], ..page_of(Some(theirs.version)) };
-            let ledger = inventory.ledger_mut();
+            let ledger = &mut ledger;
             ledger.take_context(own);
             mirror.on_read(Ok(page), ledger, &mut Default::default(), &turn);
             assert!(mirror.has_read_for(read));

@@ -252,7 +252,6 @@ impl LabMachine {
                 publisher.on_published(outcome, inventory.ledger_mut(), reconciler, turn);
             }
             Event::Compared(peer, Ok((name, theirs))) => {
-                mirror.on_answered(peer);
                 let agreement = comparison::take_in(&theirs, services, turn);
                 services.peers.on_answer(
                     peer,
@@ -264,10 +263,7 @@ impl LabMachine {
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
             Event::PeerRelease { peer, is_030 } => peers.note_release(peer, is_030),
-            Event::PeerRevoked(peer) => {
-                peers.on_revoked(peer);
-                mirror.on_revoked(peer);
-            }
+            Event::PeerRevoked(peer) => peers.on_revoked(peer),
             Event::Hurried(peer, answer) => {
                 let round = peers.end_hurry(peer);
                 if let Ok((name, theirs)) = answer {
@@ -349,7 +345,7 @@ impl LabMachine {
         let era = reconciler.era().filter(|_| has_inherited && !is_held_up);
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
-        mirror.step(reconciler.era_of_mirrors(), inventory, peers, turn);
+        mirror.step(reconciler.era_of_mirrors(), inventory.ledger(), turn);
         bars.step(reconciler.era_of_mirrors(), inventory.ledger(), turn);
         peers.step(inventory.ledger(), standing, policy, turn);
         upkeep.index_check.step(inventory, indexer, turn);
@@ -430,11 +426,6 @@ impl LabMachine {
     pub fn has_lost_context(&self, digest: &Digest) -> bool {
         let Services { inventory, mirror, .. } = &self.services;
         mirror.has_read() && inventory.ledger().contexts().lacking().contains_key(digest)
-    }
-
-    /// Whether names or contexts are about to be encrypted anew.
-    pub fn is_resealing(&self) -> bool {
-        self.services.mirror.is_resealing(&self.services.inventory)
     }
 
     /// Whether only the ledgers have the withdrawals of files without a number.

@@ -246,16 +246,14 @@ pub enum Action {
     Erase(LogOrIndex, Vec<Digest>),
 }
 
-/// One page of the lab's records, and what the node's present keys make of it.
+/// One page of the lab's records, and what the node's keys make of it.
 #[derive(Clone, Debug)]
 pub struct NamesPage {
     pub page: DepositPage,
     pub contexts: Vec<VersionedContext>,
-    /// The deposits whose names they do not open.
-    pub unnamed: Vec<Digest>,
 }
 
-/// What the directory is to keep with a record. Its name is sealed anew only if no key opens it.
+/// What the directory is to keep with a record. Its name is taken from its file if no key opens it.
 #[derive(Clone, Debug)]
 pub struct ToSeal {
     pub record: RecordedDeposit,
@@ -263,8 +261,6 @@ pub struct ToSeal {
     /// The node lacks the context, so the directory gets only this version. It is below that of any
     /// confirmed copy, and so takes the place of none.
     pub lost: Option<ContextVersion>,
-    /// Otherwise it is left out if the keys open all of the record by now.
-    pub is_due: bool,
 }
 
 /// What brings the directory in line with the node's ledger.

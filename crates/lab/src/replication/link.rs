@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::access::{Cursor, UsageNews};
 use crate::machine::SyncMessage;
 use crate::storage::disk_watch::DiskHangs;
-use crate::storage::encrypted_names::NameKey;
+use crate::storage::name_keys::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -62,6 +62,8 @@ pub enum Message {
     /// the node has, and then `End`. From version 17.
     WantHashes(Vec<Digest>),
     Hashes(Digest, Bytes),
+    /// "These are all the keys that open our names. Which have you?" Answered in kind. Since level 17.
+    NameKeys(Vec<NameKey>),
 }
 
 impl Message {

@@ -2,11 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
-use net::{Endpoint, Service};
+use net::{Endpoint, Level, Service};
 use parking_lot::Mutex;
 use spectra::Provenance;
 use tokio::task::JoinHandle;
@@ -15,7 +16,6 @@ use tokio::time::timeout;
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::machine::SyncMessage;
 use crate::storage::Storage;
-use crate::storage::encrypted_names::NameKey;
 
 const MAX_IDLE_LINKS: usize = 4;
 /// Bounds the files that pile up for a peer that is slow, while another acknowledges.
@@ -38,8 +38,8 @@ pub struct Peer {
     /// A fetch that the peer has not begun to answer. The next try goes on waiting for the same
     /// one, since a large file takes minutes to check.
     unanswered: Mutex<Option<(Digest, Question)>>,
-    /// The key with which it last said that it seals names.
-    name_key: Mutex<Option<NameKey>>,
+    /// How many keys of names this node had when the two last merged theirs.
+    merged_keys: AtomicUsize,
     /// Since when every comparison has failed.
     failing_since: Mutex<Option<Instant>>,
     /// The withdrawn deposits whose spectrum hashes it has said that it lacks.
@@ -49,7 +49,7 @@ pub struct Peer {
 impl Peer {
     pub fn at(address: &str, endpoint: &Endpoint, storage: &Arc<Storage>) -> Arc<Peer> {
         let (address, endpoint, storage) = (address.to_owned(), endpoint.clone(), storage.clone());
-        let (idle, offers, unanswered, name_key, failing_since, lacks_hashes) = Default::default();
+        let (idle, offers, unanswered, merged_keys, failing_since, lacks_hashes) = Default::default();
         Arc::new(Peer {
             address,
             endpoint,
@@ -57,7 +57,7 @@ impl Peer {
             idle,
             offers,
             unanswered,
-            name_key,
+            merged_keys,
             failing_since,
             lacks_hashes,
         })
@@ -65,11 +65,6 @@ impl Peer {
 
     pub fn is_missing(&self) -> bool {
         self.failing_since.lock().is_some_and(|since| since.elapsed() >= MISSING_AFTER)
-    }
-
-    /// For a peer that is revoked.
-    pub fn forget_name_key(&self) {
-        self.name_key.lock().take().inspect(|key| self.storage.names.forget_peers_key(key));
     }
 
     /// Asks on an idle link, or on a new one if the peer has closed those.
@@ -114,6 +109,22 @@ impl Peer {
         }
     }
 
+    /// A peer that restarts without its keys asks by itself.
+    async fn merge_name_keys(&self, link: &mut PeerLink) -> Result<(), LinkError> {
+        let keys = &self.storage.names.keys;
+        if link.version() < Level::THIRD || self.merged_keys.load(Relaxed) == keys.count() {
+            return Ok(());
+        }
+        let own = keys.all();
+        let count = own.len();
+        let Message::NameKeys(theirs) = link.request(Message::NameKeys(own)).await? else {
+            return Err(LinkError::Unexpected);
+        };
+        self.storage.add_name_keys(&theirs);
+        self.merged_keys.store(count, Relaxed);
+        Ok(())
+    }
+
     /// Returns the name on the peer's certificate, and its answer. `on_version` is told that of the link first.
     pub async fn compare(
         &self,
@@ -121,15 +132,15 @@ impl Peer {
         on_version: impl FnOnce(u16),
     ) -> Result<(String, SyncMessage), LinkError> {
         let Storage { names, memory, .. } = &*self.storage;
-        let question = Message::Compare(Box::new(own), names.own_key, memory.capacity());
+        let question = Message::Compare(Box::new(own), names.keys.own, memory.capacity());
         let error = match self.request(question).await {
-            Ok((link, Message::Compare(theirs, name_key, capacity))) => {
+            Ok((mut link, Message::Compare(theirs, name_key, capacity))) => {
                 memory.note_peer(&self.address, Some(capacity));
                 let name = link.peer.clone();
                 on_version(link.version());
-                names.add_peers_key(name_key);
+                self.storage.add_name_keys(&[name_key]);
+                self.merge_name_keys(&mut link).await?;
                 *self.failing_since.lock() = None;
-                *self.name_key.lock() = Some(name_key);
                 self.put_back(link);
                 return Ok((name, *theirs));
             }

@@ -5,6 +5,7 @@ pub mod disk_space;
 pub mod disk_watch;
 pub mod encrypted_names;
 pub mod ledger_file;
+pub mod name_keys;
 pub mod old_machines;
 pub mod owner;
 pub mod policy_file;
@@ -28,6 +29,7 @@ use self::disk_space::SpaceWatch;
 use self::disk_watch::{DiskHangs, DiskWatch};
 use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
+use self::name_keys::{NameKey, NameKeys};
 use self::policy_file::PolicyFile;
 use self::withdrawn_hashes::WithdrawnHashes;
 use crate::config::LabConfig;
@@ -86,14 +88,7 @@ impl Storage {
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
         let policy_file = PolicyFile::of(config, certificate, data_dir);
         ledger_file.erase_unfinished_copies();
-        let mut names = EncryptedNames::of_node(&key);
-        match endpoint.config().former_name_keys() {
-            Ok(keys) => names.former_keys = keys,
-            Err(error) => {
-                let path = endpoint.config().former_name_keys_path();
-                tracing::warn!(?path, %error, "cannot read the keys of earlier contexts");
-            }
-        }
+        let names = EncryptedNames { keys: NameKeys::open(&key, endpoint.config(), data_dir) };
         let withdrawn_hashes = WithdrawnHashes::open(data_dir, &policy_file.path)
             .context("cannot list the spectrum hashes of the withdrawn deposits")?;
         Ok(Storage {
@@ -111,6 +106,14 @@ impl Storage {
             space: Arc::default(),
             memory,
         })
+    }
+
+    /// They count at once, and are saved without holding up the peer that has brought them.
+    pub fn add_name_keys(self: &Arc<Self>, keys: &[NameKey]) {
+        if self.names.keys.add(keys) {
+            let storage = self.clone();
+            spawn_blocking(move || storage.names.keys.save());
+        }
     }
 
     /// What the directory is told of a file.

@@ -18,7 +18,7 @@ use spectramesh_lab::machine::*;
 
 use crate::checker::Sent;
 use crate::files;
-use crate::node::Outcome;
+use crate::node::{Node, Outcome};
 use crate::world::{Host, NodeId, World, trace};
 
 const NAMES_PER_PAGE: usize = 5;
@@ -73,25 +73,37 @@ impl ContextModel {
             .any(|it| self.lost.contains(&(lab, it)))
     }
 
-    fn key_of(&self, node: NodeId) -> String {
+    pub fn key_of(&self, node: NodeId) -> String {
         format!("{node}{:03}", self.keys.get(&node).unwrap_or(&0))
     }
 
-    /// Only the node that has encrypted a context can decrypt it, until it gets a new key.
     pub fn sealed(&self, node: NodeId, new: &VersionedContext) -> SealedName {
         let text = format!("{}{:28}", self.key_of(node), new.context.encoded());
         SealedName::of_parts(&[], Some((new.version, text.as_bytes())))
     }
-
-    fn opened(&self, node: NodeId, record: &RecordedDeposit) -> Option<VersionedContext> {
-        let (version, text) = record.name.parts().1?;
-        let text = str::from_utf8(text).unwrap().strip_prefix(&self.key_of(node))?;
-        let context = DepositContext::decode(text.trim_end()).unwrap();
-        Some(VersionedContext { digest: record.digest, version, context })
-    }
 }
 
 impl World {
+    /// The keys that the node has, or would have if it started now.
+    pub fn name_keys(&self, node: NodeId) -> BTreeSet<String> {
+        let Node { disk, name_keys, .. } = &self.nodes[node];
+        disk.name_keys.union(name_keys).cloned().chain([self.contexts.key_of(node)]).collect()
+    }
+
+    /// The node saves these with its own, in both places.
+    pub fn add_name_keys(&mut self, id: NodeId, mut keys: BTreeSet<String>) {
+        keys.extend(self.name_keys(id));
+        (self.nodes[id].disk.name_keys, self.nodes[id].name_keys) = (keys.clone(), keys);
+    }
+
+    fn opened(&self, node: NodeId, record: &RecordedDeposit) -> Option<VersionedContext> {
+        let (version, text) = record.name.parts().1?;
+        let text = str::from_utf8(text).unwrap();
+        let text = self.name_keys(node).iter().find_map(|key| text.strip_prefix(key))?;
+        let context = DepositContext::decode(text.trim_end()).unwrap();
+        Some(VersionedContext { digest: record.digest, version, context })
+    }
+
     pub fn plan_contexts(&mut self, length: Duration) {
         self.contexts.is_planned = true;
         for _ in 0..self.random.random_range(5..60) {
@@ -121,7 +133,7 @@ impl World {
                 .and_then(|it| it.name.context_version())
                 .map(|it| it.counter + it.counter % 2);
             let copies = self.labs[lab].iter().flat_map(|&node| {
-                let recorded = record.and_then(|it| self.contexts.opened(node, it));
+                let recorded = record.and_then(|it| self.opened(node, it));
                 recorded.into_iter().chain(self.nodes[node].disk.context_of(digest).cloned())
             });
             copies.max_by_key(|it| it.version).is_some_and(|it| {
@@ -142,7 +154,7 @@ impl World {
         let Some(record) = records.iter().find(|it| it.digest == *digest) else { return true };
         let has_copy = |&node: &NodeId| {
             let held = self.nodes[node].disk.context_of(digest).map(|it| it.version);
-            self.contexts.opened(node, record).is_some() || held >= record.name.context_version()
+            self.opened(node, record).is_some() || held >= record.name.context_version()
         };
         let nodes = &self.labs[lab];
         nodes.iter().any(has_copy) || !nodes.iter().any(|it| self.contexts.keys.contains_key(it))
@@ -155,7 +167,7 @@ impl World {
         let records = self.directory.page(lab).unwrap_or_default().deposits;
         let record = records.iter().find(|it| it.digest == *digest);
         let held = self.labs[lab].iter().filter_map(|&it| self.nodes[it].disk.context_of(digest));
-        let recorded = self.labs[lab].iter().filter_map(|&it| self.contexts.opened(it, record?));
+        let recorded = self.labs[lab].iter().filter_map(|&it| self.opened(it, record?));
         let mut left = held.cloned().chain(recorded).map(|it| it.version);
         self.promises[lab].has_lost_a_disk
             && self.directory.restores > 0
@@ -253,9 +265,8 @@ impl World {
         let read = move |world: &mut World| {
             let mut page = world.directory.state.ledger(lab, after)?;
             page.deposits.truncate(NAMES_PER_PAGE);
-            let contexts =
-                page.deposits.iter().filter_map(|it| world.contexts.opened(node, it)).collect();
-            Ok(NamesPage { page, contexts, unnamed: Vec::new() })
+            let contexts = page.deposits.iter().filter_map(|it| world.opened(node, it)).collect();
+            Ok(NamesPage { page, contexts })
         };
         self.call_directory(Host::Node(node), read, move |world, page| {
             world.send(node, Event::NamesRead(page))
@@ -263,7 +274,7 @@ impl World {
     }
 
     pub fn record_contexts(&mut self, node: NodeId, era: directory::Era, all: Vec<ToSeal>) {
-        let seal = |ToSeal { record, context, lost, .. }| {
+        let seal = |ToSeal { record, context, lost }| {
             let lost = lost.map(|version| SealedName::of_parts(&[], Some((version, &[]))));
             let name = context.map(|it| self.contexts.sealed(node, &it)).or(lost)?;
             Some(RecordedDeposit { name, ..record })
@@ -383,7 +394,7 @@ impl World {
             }
         }
         let lacks = |record: &RecordedDeposit| {
-            let held = self.labs[lab].iter().find_map(|&node| self.contexts.opened(node, record));
+            let held = self.labs[lab].iter().find_map(|&node| self.opened(node, record));
             let held = held.map(|it| it.context).unwrap_or_default();
             let is_confirmed =
                 self.contexts.changes[&(lab, record.digest)][0].outranked_at.is_some();

@@ -30,10 +30,12 @@ impl World {
         }
     }
 
-    fn give_new_key(&mut self, node: NodeId) {
+    /// The folder of its old one is lost.
+    pub fn give_new_key(&mut self, node: NodeId) {
         trace!(self, "fault: a new key, node {node}");
         self.count("new keys");
         self.stop_for_a_while(node, false);
+        self.nodes[node].name_keys.clear();
         *self.contexts.keys.entry(node).or_default() += 1;
         self.drop_lost_promises(self.nodes[node].lab);
     }

@@ -1,6 +1,6 @@
 //! A node's disk. What has been written and not yet synced may be lost when the power fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use library::Digest;
 use rand::prelude::*;
@@ -29,6 +29,7 @@ pub struct Disk {
     pub synced_ledger: Vec<Fact>,
     pub is_ledger_whole: bool,
     pub is_from_backup: bool,
+    pub name_keys: BTreeSet<String>,
     /// The files that the node has an order to adopt.
     pub generated: Vec<Digest>,
 }

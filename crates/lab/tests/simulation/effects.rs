@@ -294,11 +294,13 @@ impl World {
             let refusal = ending(peer, Err(REFUSED.into()));
             return self.after(ms(1), Host::Node(id), move |world| world.send(id, refusal));
         }
+        let keys = self.name_keys(id);
         let serve = move |world: &mut World, caller| match &world.nodes[other] {
             node if node.running.is_some() => {
+                world.add_name_keys(other, keys);
                 world.request(other, Request::Compare(own), move |world, answer| {
                     let Ok(Response::Compared(theirs)) = answer else { unreachable!() };
-                    world.reply(caller, Ok((other.to_string(), *theirs)));
+                    world.reply(caller, Ok((*theirs, world.name_keys(other))));
                 })
             }
             node if node.refuses => world.reply(caller, Err(REFUSED.into())),
@@ -306,7 +308,11 @@ impl World {
         };
         self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, answer| {
             let silence = || Err("silent".into());
-            world.send(id, ending(peer, answer.unwrap_or_else(silence)));
+            let answer = answer.unwrap_or_else(silence).map(|(theirs, keys)| {
+                world.add_name_keys(id, keys);
+                (other.to_string(), theirs)
+            });
+            world.send(id, ending(peer, answer));
         });
     }
 

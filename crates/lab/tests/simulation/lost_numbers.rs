@@ -64,8 +64,9 @@ fn a_node_remembers_that_a_context_is_lost_when_the_directory_forgets_it() {
         world.save([1]);
         let (backup, earlier) = world.back_up_all();
         world.give_first_deposit("mouse");
-        world.contexts.keys.insert(0, 1);
-        world.start_lab_on(earlier.unwrap());
+        world.give_new_key(0);
+        let lose_keys = |disk| Disk { name_keys: Default::default(), ..disk };
+        world.start_lab_on(earlier.unwrap().into_iter().map(lose_keys).collect());
         world.go_back(backup, None);
         world.start_lab();
         assert!(world.first_machine().lease().contexts_heard.is_none());

@@ -65,6 +65,8 @@ pub struct Node {
     pub disk: Disk,
     pub backups: Vec<Disk>,
     pub policy_file: PolicyFile,
+    /// Those that lie beside its private key.
+    pub name_keys: BTreeSet<String>,
     /// What the index claims to hold, for a large one is treated differently.
     pub spectra: u64,
     pub is_disk_full: bool,
@@ -90,6 +92,7 @@ impl Node {
             disk: Disk::default(),
             backups: vec![Disk::default()],
             policy_file: PolicyFile::default(),
+            name_keys: BTreeSet::new(),
             spectra: 0,
             is_disk_full: false,
             refuses: true,
@@ -146,6 +149,7 @@ impl World {
             last_request: 0,
             alarm: None,
         });
+        self.add_name_keys(id, BTreeSet::new());
         trace!(self, "node {id} starts");
         self.check_in(id, Era::default(), self.now);
         self.send(id, Event::Timer);

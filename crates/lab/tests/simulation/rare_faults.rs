@@ -36,23 +36,18 @@ fn a_deposit_whose_withdrawal_is_lost_everywhere_is_searched_like_any_other() {
     world.run_for(ms(1000));
 }
 
-/// G35, which is open.
 #[test]
-#[should_panic(expected = "a late write has brought the old key back")]
-fn a_context_stays_under_the_new_key() {
+fn a_late_write_under_a_lost_key_loses_no_context() {
     let mut world = lab_of(1);
+    let empty = world.copy_disks();
     world.save([1]);
-    world.give_first_deposit("mouse");
-    let recorded = |world: &World| world.directory.page(0).unwrap().deposits[0].name.clone();
-    let late = recorded(&world);
-    world.stop_node(0, false);
-    world.contexts.keys.insert(0, 1);
+    let given = world.give_first_deposit("mouse");
+    let late = world.directory.page(0).unwrap().deposits[0].name.clone();
+    world.give_new_key(0);
     world.start_lab();
-    let resealed = recorded(&world);
-    assert_ne!(resealed, late);
     world.change_lab(0, None, LabChange::Name(vec![(digest(1), late)])).unwrap();
-    world.run_for(ms(120_000));
-    assert_eq!(recorded(&world), resealed, "a late write has brought the old key back");
+    world.start_lab_on(empty);
+    assert_eq!(world.first_machine().context_of(&digest(1)).unwrap().context, given);
 }
 
 /// G37, which is open. The first node saves the context as one of 0.3.0 does.
