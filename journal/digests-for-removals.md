@@ -43,11 +43,28 @@ after each era a lab's later numbers are in doubt, until a node whose process ou
 | Keep the doubt at the lab | A lost disk would forget it, or else put all numbers in doubt, and `admin retire` could not see it |
 | **A count for each lab in the directory's state, which one command clears** | Chosen. A restart costs one entry for each 1,000 labs |
 
+## Only the lab vouches
+
+At first a gateway that kept running could vouch too. But no receipt waits for a gateway, so it vouched for numbers that it had only just missed ([Q10](bugs/Q10-running-gateway-vouches-too-soon.md)).
+A single node of three could be as wrong. Now all but one of the lab's nodes must have kept running, since two know every receipt's number. The cost is that a lab which was down while the directory restarted needs digests for its later numbers.
+
+## The tip
+
+We had rejected a count beside the node's key for the cost of its write. It runs beside a confirmation's last two round trips, so we built it after all ([K56](bugs/K56-loss-that-no-gateway-saw.md)).
+
+| Option | Why not |
+|---|---|
+| A second copy of the whole ledger beside the key | It would heal by itself. But it doubles every write, puts contexts beside the keys, and turns each lost deposit into one that only the administrator can give up |
+| A lab behind its tip does not confirm | Gateways judge only a confirmed lab, so the curator would accept the same loss twice. No lost withdrawal could be repeated meanwhile |
+| Pass the tip to the peers as marks | Each emptied disk would leave a mark for every withdrawal in the directory, for good |
+| **The node is one more witness, and records a loss before the lab is confirmed** | Chosen. A flag in its answers keeps its peers from confirming first |
+
+A tip that cannot be written within 2 s holds up no receipt, since an older tip knows less and nothing false.
+
 ## Limits
 
-- Below level 16, and at a lab of 0.3.0, there is only the mark ([Q11](bugs/Q11-level-16-leaves-earlier-numbers-unguarded.md)). A backup of level 15 notes its doubts when it is given the level back.
-- A node that kept running vouches by what it has seen. If it was cut off from the lost deposits, and every node that saw them went back, it is wrong ([K56](bugs/K56-loss-that-no-gateway-saw.md)).
-- A lab that the backup does not know has no doubt.
+- A lab that the backup does not know has no doubt. Its tip still shows a loss.
+- A replica of 0.4.0 still takes a gateway's word, and records no loss for a lab.
 
 The tests are in `custody/renumbering.rs`.
 

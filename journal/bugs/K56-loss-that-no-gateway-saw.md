@@ -1,16 +1,17 @@
 # K56: A lab that went back with the directory is covered, if no gateway saw what it lost
 
-It was found by the lab's simulation and by reading, as what the fixes of [K3](K3-forgetful-lab-is-covered.md) and [K16](K16-context-goes-back.md) left. It is open.
+A lab saved a deposit while the gateways were down. It then went back together with the directory, and answers were `complete` without that deposit. A corrected context went back in the same way.
 
-## How it shows
+## Cause
 
-A lab of one node saves a deposit while the gateways are down. It then goes back together with the directory, and answers are `complete` without that deposit.
-A corrected context goes back in the same way. K3's page lists the rarer cases, and the five schedules that still fail.
+Only gateways outlasted both restores. No receipt waits for them, and they keep nothing of contexts.
 
-## Suspected cause
+## Fix
 
-Only gateways outlast both restores. A receipt does not wait for them, and they keep nothing of contexts.
+Each node keeps [a tip](../digests-for-removals.md#the-tip) outside its `data_dir`, and a receipt waits for it. A lab that lacks something of a tip is `damaged` before it is confirmed. A lost correction counts as a lost context.
+
+If the lab's whole machines go back too, nothing is left that could know. That is [an inherent limit](../../docs/reference/inherent-limits.md#restores).
 
 ## Tests
 
-`checks/probes/directory/loss_that_no_gateway_saw_is_silent.py` is expected to fail, and its control to pass.
+The probe `loss_that_no_gateway_saw_is_silent`, and the simulation's `tips.rs`. A random schedule fails if a lab is confirmed without a deposit that a tip has, and no loss is on record.

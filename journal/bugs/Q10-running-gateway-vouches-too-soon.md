@@ -1,25 +1,16 @@
 # Q10: A gateway vouches for a number that it has only just missed
 
-An independent tester of the fixes for eras and numbers found it. It is a gap in [the fix of K1](K1-bare-number-removes-another-deposit.md). It is open.
-
-## How it shows
-
-The lab and the directory crash within 0.3 s of a receipt, and are restored. A withdrawal by that receipt's number then erases another file.
+The lab and the directory crashed within 0.3 s of a receipt, and were restored. A withdrawal by that receipt's number then erased another file.
 
 ## Cause
 
-A running gateway vouches by what it has seen, and a receipt does not wait for its next read. That is also the cause of [K56](K56-loss-that-no-gateway-saw.md).
+A gateway that kept running vouched for the lab's numbers by what it had seen, and no receipt waits for its next read.
 
-## Why it is left
+## Fix
 
-We worked through three ways, and built none of them.
-
-| Option | Why not |
-|---|---|
-| A receipt waits until a gateway has read it | It is the only whole cure. Each deposit would take up to a read longer, and none could be confirmed while the gateways are down. A gateway that had missed it would also have to be kept from vouching |
-| Only a lab's own node vouches | Each restart of a lab together with the directory would put its later numbers in doubt, for good. `a_lab_that_gave_a_restored_directory_its_numbers_back_needs_no_digest` forbids that |
-| A gateway vouches for all but the next few numbers | It cannot know how many were given since its last read, and those numbers would need their digests after each such restart |
+[Only the lab vouches](../digests-for-removals.md#only-the-lab-vouches), and only if all but one of its nodes kept running. The directory ignores a gateway's word.
+We had rejected that once, because a lab that restarts together with the directory then needs digests for its later numbers. Making each receipt wait for the gateways would cost more.
 
 ## Tests
 
-The probe `running_gateway_vouches_too_soon` is expected to fail, and its control to pass.
+The probe `running_gateway_vouches_too_soon`, and `a_node_that_kept_running_vouches_only_with_all_but_one_of_its_lab`. In the simulation, curators now withdraw by the numbers of lost receipts too, and no other file may go.

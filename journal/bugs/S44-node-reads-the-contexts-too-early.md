@@ -17,4 +17,4 @@ A node gives the contexts back before it confirms the lab. [Confirming last](../
 
 ## Tests
 
-The simulation's `a_node_that_starts_during_a_restore_learns_that_it_lacks_a_correction` fails without the fix. The probe is `node_reads_the_contexts_too_early`.
+The simulation's `a_node_that_starts_during_a_restore_does_not_vouch_without_a_correction` fails without the fix. The probe is `node_reads_the_contexts_too_early`.

@@ -23,8 +23,8 @@ with staged("--labs", 1) as mesh, ThreadPoolExecutor(8) as pool:
         return until("a receipt", lambda: (reply := mesh.at_lab(0, f"/v1/deposits?name=run-{nth}.mgf", body))[0] in (200, 201) and reply[1])
 
     def with_context():
-        number = receipt("serum")["deposit"]
-        until("the context", lambda: mesh.at_lab(0, f"/v1/deposits/{number}/context", b'{"tissue": "serum"}', "PUT")[0] == 200)
+        digest = receipt("serum")["digest"]
+        until("the context", lambda: mesh.run("lab", "context", digest, "--tissue", "serum", "--lab", "lab-0000").returncode == 0)
 
     def restart(save=None, load=None, of=()):
         stop(mesh, *replicas, lab)

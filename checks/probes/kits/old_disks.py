@@ -12,3 +12,9 @@ def go_back(mesh, nodes):
     for node in nodes:
         shutil.rmtree(node["data_dir"])
         shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+
+
+def forget_tips(mesh):
+    """As when the labs' whole machines go back. Their nodes must be stopped."""
+    for tip in list(mesh.folder.rglob("policy.toml.tip")):
+        tip.unlink()

@@ -13,6 +13,7 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number
 from checks.harness.users import hits_of, listed
 from checks.harness.verdict import need, until
+from checks.probes.kits.old_disks import forget_tips
 
 
 def deposit(mesh, number):
@@ -31,6 +32,7 @@ with staged("--labs", 1) as mesh:
             shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
     digest = deposit(mesh, 2)[1]["digest"]
     stop(mesh, *nodes)
+    forget_tips(mesh)
     for node in nodes:
         shutil.rmtree(node["data_dir"])
         shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])

@@ -8,6 +8,7 @@ import sys
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
+from checks.probes.kits.old_disks import forget_tips
 
 with founded(OperatedMesh) as mesh:
     data = mesh.folder / "hill/data"
@@ -28,6 +29,7 @@ with founded(OperatedMesh) as mesh:
     shutil.move(mesh.folder / "earlier", data)
     for keeper in () if "control" in sys.argv[1:] else keepers:
         shutil.rmtree(mesh.folder / keeper / "data")
+    forget_tips(mesh)
     mesh.restore_directory()
     mesh.start("hill", *keepers)
     need("another file gets the number", mesh.deposit("hill", 3)["deposit"] == 2)

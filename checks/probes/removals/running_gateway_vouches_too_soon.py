@@ -10,6 +10,7 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library
 from checks.harness.verdict import until
 from checks.probes.kits.accepting import keep_accepting_losses
+from checks.probes.kits.old_disks import forget_tips
 
 for _ in range(3):
     with staged("--labs", 1) as mesh:
@@ -21,6 +22,7 @@ for _ in range(3):
         until("A is saved", lambda: mesh.deposit(0, library([1]).encode()) == 201)
         time.sleep(4 if "control" in sys.argv else 0.05)
         stop(mesh, *core)
+        forget_tips(mesh)
         for node in core:
             shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
             start(mesh, node)

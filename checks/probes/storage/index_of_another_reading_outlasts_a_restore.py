@@ -11,6 +11,7 @@ from checks.harness.curating import command
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
 from checks.harness.verdict import need, until
+from checks.probes.kits.old_disks import forget_tips
 
 BEST = [peptide_number(number) for number in range(1, 41)]
 
@@ -26,6 +27,7 @@ with staged("--labs", 1) as mesh:
         if back_up_as:
             shutil.copytree(data, mesh.folder / back_up_as, symlinks=True)
         if restore:
+            forget_tips(mesh)
             shutil.rmtree(data)
             shutil.copytree(mesh.folder / restore, data, symlinks=True)
         for file in index.iterdir() if restore == "later" and "control" in sys.argv else ():

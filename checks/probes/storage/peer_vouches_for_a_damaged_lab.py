@@ -11,7 +11,7 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.users import await_count
 from checks.harness.verdict import until
-from checks.probes.kits.old_disks import back_up, go_back
+from checks.probes.kits.old_disks import back_up, forget_tips, go_back
 
 with staged("--labs", 1, "--lab-replicas", 2, "--network-faults") as mesh:
     replicas, lab, gateways = mesh.nodes("directory"), mesh.nodes("lab"), mesh.nodes("gateway")
@@ -26,6 +26,7 @@ with staged("--labs", 1, "--lab-replicas", 2, "--network-faults") as mesh:
     time.sleep(2)
     set_faults(mesh, away + cuts(gateways[1:], replicas))
     stop(mesh, *replicas, *lab)
+    forget_tips(mesh)
     go_back(mesh, replicas + lab)
     for node in replicas + lab:
         start(mesh, node)

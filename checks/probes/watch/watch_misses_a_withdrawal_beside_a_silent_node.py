@@ -10,7 +10,7 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number
 from checks.harness.users import at_node, await_complete, await_count, hits_of, start_watch
 from checks.harness.verdict import need, until
-from checks.probes.kits.old_disks import back_up, go_back
+from checks.probes.kits.old_disks import back_up, forget_tips, go_back
 
 with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     first, second, last = mesh.nodes("lab")
@@ -27,6 +27,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
         need("it is withdrawn", mesh.run("withdraw", 2, "--yes", "--lab", "lab-0000", "--url", second["status_url"]).returncode == 0)
         time.sleep(30)
         stop(mesh, *nodes)
+    forget_tips(mesh)
     go_back(mesh, nodes)
     for node in nodes:
         start(mesh, node)

@@ -10,7 +10,7 @@ from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number
 from checks.harness.users import await_complete, await_count, hits_of, start_watch
 from checks.harness.verdict import need, until
-from checks.probes.kits.old_disks import back_up, go_back
+from checks.probes.kits.old_disks import back_up, forget_tips, go_back
 
 with staged("--labs", 1) as mesh:
     nodes, log, run = [*mesh.nodes("directory"), *mesh.nodes("lab"), *mesh.nodes("gateway")], mesh.folder / "watch.log", library(range(20))
@@ -28,6 +28,7 @@ with staged("--labs", 1) as mesh:
         start_watch(mesh, folder, log, "--settle", 1)
     time.sleep(8)
     stop(mesh, *nodes)
+    forget_tips(mesh)
     go_back(mesh, nodes)
     for node in nodes:
         start(mesh, node)

@@ -197,8 +197,8 @@ pub struct DepositList {
     /// The lab's numbers were given anew after a restore, so a withdrawal must give the digest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub renumbered: bool,
-    /// Only in a confirmed list. From this number on, a withdrawal must give the digest: the lab, the
-    /// directory and all gateways were down together before it, and may have been restored.
+    /// Only in a confirmed list. From this number on, a withdrawal must give the digest: the lab and
+    /// the directory were down together before it, and may have been restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_in_doubt: Option<u32>,
 }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spectra::{History, LabId};
+use spectra::{History, HistoryHash, LabId};
 
 use crate::{DirectoryError, Era, NewDeposit, Revocation, SealedRevocation, extend_running_hash};
 
@@ -168,10 +168,10 @@ impl Losses {
 
     /// How many of these `files` may get the next numbers, after the `count` records that lead to
     /// this running `hash`. Lost numbers go only to files that together give a hash which a gateway
-    /// has seen. That hash says nothing of a converted run's entries, so no such run proves itself.
+    /// has seen.
     pub fn admitted<'a>(
         &self,
-        (count, mut hash): (u32, [u8; 32]),
+        (count, hash): (u32, [u8; 32]),
         files: impl IntoIterator<Item = &'a NewDeposit>,
     ) -> usize {
         let awaited = Vec::from_iter(self.open().filter_map(|loss| match loss.what {
@@ -181,12 +181,7 @@ impl Losses {
         if awaited.is_empty() {
             return files.into_iter().count();
         }
-        let plain = files.into_iter().take_while(|it| it.reading.provenance.converted.is_none());
-        let proven = (1..).zip(plain).filter(|(_, file)| {
-            hash = extend_running_hash(&hash, &file.digest);
-            awaited.contains(&History::shorten(&hash))
-        });
-        proven.fold(0, |_, (length, _)| length)
+        proven_prefix(hash, files, &awaited)
     }
 
     /// A word that stands for just these open losses.
@@ -224,6 +219,21 @@ impl Losses {
             )
         })
     }
+}
+
+/// How many of these `files` lead from a running `hash` to one of the `awaited`. A hash says nothing
+/// of a converted run's entries, so no such run proves itself.
+pub fn proven_prefix<'a>(
+    mut hash: [u8; 32],
+    files: impl IntoIterator<Item = &'a NewDeposit>,
+    awaited: &[HistoryHash],
+) -> usize {
+    let plain = files.into_iter().take_while(|it| it.reading.provenance.converted.is_none());
+    let proven = (1..).zip(plain).filter(|(_, file)| {
+        hash = extend_running_hash(&hash, &file.digest);
+        awaited.contains(&History::shorten(&hash))
+    });
+    proven.fold(0, |_, (length, _)| length)
 }
 
 impl DirectoryError {

@@ -2,7 +2,7 @@
 //!
 //! What it has seen is on its disk, so it may restart before, during or after a restore.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::storage::file;
-use crate::{Delta, DirectoryClient, Era, HeldRevocations, LossMark, Witness};
+use crate::{Delta, DirectoryClient, HeldRevocations, LossMark, Witness};
 
 /// Between two writes, and between two calls about the same labs.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -24,8 +24,6 @@ struct Seen {
     witness: Witness,
     /// The labs that are in doubt and can be judged, as of the last complete page.
     due: BTreeSet<LabId>,
-    /// Those of the first complete page and of the last.
-    eras: Option<[Era; 2]>,
 }
 
 /// The labs that must not be covered.
@@ -48,9 +46,8 @@ impl SeenHistories {
         let histories = file::take_record(&mut records).unwrap_or_default();
         let removals = file::take_record(&mut records).unwrap_or_default();
         let witness = Witness::new((histories, removals), held.losses());
-        let seen = watch::Sender::new(Seen { witness, due: BTreeSet::new(), eras: None });
+        let seen = watch::Sender::new(Seen { witness, due: BTreeSet::new() });
         tokio::spawn(keep_saved(path, seen.subscribe()));
-        tokio::spawn(keep_vouching(directory.clone(), seen.subscribe()));
         tokio::spawn(keep_asking(directory, seen.clone()));
         SeenHistories(seen)
     }
@@ -65,17 +62,14 @@ impl SeenHistories {
     /// The `unplaced` labs are not judged, since a retirement of theirs is still being given back.
     pub async fn on_page(&self, page: &mut Delta, unplaced: BTreeSet<LabId>) -> Withheld {
         let mut new = BTreeSet::new();
-        self.0.send_if_modified(|Seen { witness, due, eras }| {
-            let earlier_eras = *eras;
+        self.0.send_if_modified(|Seen { witness, due }| {
             witness.on_page(page);
             if page.complete {
                 let before =
                     std::mem::replace(due, &BTreeSet::from_iter(witness.to_judge()) - &unplaced);
                 new = &*due - &before;
-                eras.get_or_insert([page.cursor.era; 2])[1] = page.cursor.era;
             }
             !(page.labs.is_empty() && page.revocations.is_empty() && new.is_empty())
-                || *eras != earlier_eras
         });
         if !new.is_empty() {
             let are_judged = |seen: &Seen| !seen.witness.doubted().any(|lab| new.contains(&lab));
@@ -105,23 +99,6 @@ async fn keep_asking(directory: DirectoryClient, seen: watch::Sender<Seen>) {
             seen.send_modify(|seen| seen.witness.on_verdicts(&asked, &reply));
         }
         let _ = timeout(PAUSE, changes.wait_for(|seen| !seen.due.is_subset(&due))).await;
-    }
-}
-
-/// A gateway that has outlived an era would have seen any number that was lost with it.
-async fn keep_vouching(directory: DirectoryClient, mut changes: watch::Receiver<Seen>) {
-    let mut done = BTreeMap::new();
-    while changes.changed().await.is_ok() {
-        let (since, era, labs) = {
-            let Seen { witness, eras, .. } = &*changes.borrow_and_update();
-            let Some([since, era]) = eras.filter(|[first, last]| first != last) else { continue };
-            (since, era, Vec::from_iter(witness.judged().filter(|lab| done.get(lab) != Some(&era))))
-        };
-        match directory.vouch(since, era, &labs).await {
-            Ok(()) => done.extend(labs.into_iter().map(|lab| (lab, era))),
-            Err(_) => changes.mark_changed(),
-        }
-        sleep(PAUSE).await;
     }
 }
 

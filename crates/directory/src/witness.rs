@@ -131,11 +131,6 @@ impl Witness {
         self.doubts.keys().copied().filter(|lab| self.confirmed.contains(lab))
     }
 
-    /// The labs of which the directory has all that was seen, or has noted what it lacks.
-    pub fn judged(&self) -> impl Iterator<Item = LabId> {
-        self.latest.keys().copied().filter(|lab| !self.doubts.contains_key(lab))
-    }
-
     /// The labs that have a loss which is neither mended nor accepted.
     pub fn damaged(&self) -> impl Iterator<Item = LabId> {
         self.losses.open().map(|loss| loss.lab)

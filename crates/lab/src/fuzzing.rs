@@ -10,8 +10,8 @@ use crate::machine::{Boot, Event, LabMachine, Request, RequestId};
 pub use crate::replication::link::Message;
 use crate::search_log::SearchLog;
 use crate::storage::encrypted_names::EncryptedNames;
-use crate::storage::name_keys::NameKeys;
 use crate::storage::ledger_file::LedgerFile;
+use crate::storage::name_keys::NameKeys;
 use crate::storage::policy_file;
 
 /// What the nodes of one lab say to each other.

@@ -210,6 +210,7 @@ async fn open_disk(
             peers: config.peers.len(),
             author: format!("{:016x}", rand::random::<u64>()),
             decisions: storage.policy_file.read()?,
+            tip: storage.tip_file.read(),
             facts,
             is_ledger_whole,
             files: storage.library.digests(),

@@ -69,7 +69,7 @@ impl Deposit {
     pub fn refuse_number_in_doubt(&self, list: &DepositList) -> anyhow::Result<()> {
         match (self, list.first_in_doubt) {
             (Deposit::Number(number), Some(first)) if first <= *number => bail!(
-                "number {number} was given after the lab, the directory and all gateways were down \
+                "number {number} was given after the lab and the directory were down \
                  together. If they were restored, an earlier deposit may have had it, so nothing was \
                  changed. Name the deposit by its digest, from its receipt or from `spectramesh lab \
                  deposits`"

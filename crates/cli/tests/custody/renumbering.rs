@@ -69,6 +69,8 @@ async fn a_gateway_that_was_stopped_finds_the_loss_though_the_lab_has_grown_sinc
         lab.mesh.kill(node);
     }
     lab.restore_directory(backup);
+    // Its whole machine goes back, so that only the gateway knows.
+    std::fs::remove_file(lab.mesh.folder.node(LAB).join("policy.toml.tip")).unwrap();
     lab.reboot(LAB, wipe);
     for seed in 2..14 {
         assert_eq!(curator.deposit(seed).await, seed - 1);
@@ -88,8 +90,8 @@ async fn a_lab_that_gave_a_restored_directory_its_numbers_back_needs_no_digest()
     }
     lab.await_covered(&[1, 2]).await;
     lab.restore_directory(backup);
-    lab.reboot(LAB, |_| {});
     assert_eq!(curator.deposit(3).await, 3);
+    lab.reboot(LAB, |_| {});
     lab.await_covered(&[1, 2, 3]).await;
     assert_eq!(refusal_of(&lab, &format!("withdraw 1 --lab {LAB}")), None);
     assert_eq!(refusal_of(&lab, &format!("admin retire {LAB} 2")), None);
@@ -97,17 +99,15 @@ async fn a_lab_that_gave_a_restored_directory_its_numbers_back_needs_no_digest()
 }
 
 #[tokio::test]
-async fn a_number_given_after_all_were_down_needs_its_digest_and_an_earlier_one_does_not() {
+async fn a_number_given_after_lab_and_directory_were_down_needs_its_digest_and_an_earlier_one_does_not()
+ {
     let mut lab = Lab::of_nodes(1).await;
     let curator = lab.curator(LAB);
     curator.deposit(1).await;
     let backup = lab.back_up_directory();
-    for node in [GATEWAY, "gateway-0-1", LAB] {
-        lab.mesh.kill(node);
-    }
+    lab.mesh.kill(LAB);
     lab.restore_directory(backup);
     lab.reboot(LAB, |_| {});
-    lab.mesh.restart(GATEWAY).unwrap();
     let second = curator.save("name=2.mgf", file(2)).await;
     lab.await_covered(&[1, 2]).await;
 

@@ -6,16 +6,12 @@ use spectra::LabId;
 
 use super::{DirectoryClient, out_of_turn};
 use crate::protocol::{Reply, Request};
-use crate::state::MAX_MEMBERS_AT_ONCE;
 use crate::{DirectoryError, Era};
 
 impl DirectoryClient {
-    /// This node has run `since` one era, and finds in this `era` all that it has seen of these labs.
-    pub async fn vouch(&self, since: Era, era: Era, labs: &[LabId]) -> Result<(), DirectoryError> {
-        for some in labs.chunks(MAX_MEMBERS_AT_ONCE) {
-            self.call(Request::Vouch { since, era, labs: some.to_vec() }).await?;
-        }
-        Ok(())
+    /// This node's lab has lost no number `since` one era, up to this `era`.
+    pub async fn vouch(&self, since: Era, era: Era, lab: LabId) -> Result<(), DirectoryError> {
+        self.call(Request::Vouch { since, era, labs: vec![lab] }).await.map(drop)
     }
 
     /// For a lab: from its first number in doubt to the first that has not been given.

@@ -10,14 +10,18 @@ use crate::state::Command;
 use crate::{DirectoryError, Era};
 
 impl Core {
-    /// Every gateway says the same, so only what is news goes into the log.
+    /// Each of a lab's nodes says the same, so only what is news goes into the log.
     pub async fn vouch(
         self: &Arc<Core>,
         caller: &Identity,
         [since, era]: [Era; 2],
         mut labs: Vec<LabId>,
     ) -> Result<(), DirectoryError> {
-        if caller.role != Role::Gateway && labs != Vec::from_iter(caller.lab_id()) {
+        // One of 0.4.0 repeats this until it succeeds. No receipt waits for a gateway.
+        if caller.role == Role::Gateway {
+            return Ok(());
+        }
+        if labs != Vec::from_iter(caller.lab_id()) {
             return Err(DirectoryError::Forbidden("vouch for those labs".into()));
         }
         self.catch_up().await?;

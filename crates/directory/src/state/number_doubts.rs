@@ -1,8 +1,8 @@
 //! Numbers that may have been given before, in a history that nobody remembers.
 //!
 //! A lab and a directory that went back together look as they do after a restart. So when an era ends,
-//! each lab's later numbers are *in doubt*, until a node that kept running *vouches* that it has seen none
-//! of them. No entry's outcome depends on this. `journal/digests-for-removals.md` has the argument.
+//! each lab's later numbers are *in doubt*, until enough of the lab's own nodes, which kept running,
+//! *vouch* for them. No entry's outcome depends on this. `journal/digests-for-removals.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

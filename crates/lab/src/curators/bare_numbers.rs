@@ -1,6 +1,6 @@
 //! Whether a number alone is sure to name the deposit that its curator means.
 //!
-//! It is not if it was given after the directory, the lab and all gateways were down together, since
+//! It is not if it was given after the directory and the lab were down together, since
 //! nobody can tell that from a restore which has made the lab forget an earlier deposit of that number.
 
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use directory::{DirectoryClient, Era};
+use directory::DirectoryClient;
 use spectra::LabId;
 use tokio::time::sleep;
 
@@ -61,14 +61,15 @@ impl BareNumbers {
 
 /// A node that kept running has given the directory back whatever that had lost.
 pub async fn vouch_forever(lab: LabId, driver: Arc<Driver>, directory: DirectoryClient) {
-    let (mut states, mut first, mut latest) = (driver.searchable(), None, None);
-    while let Ok(Some(era)) =
-        states.wait_for(|it| it.era.is_some() && it.era != latest).await.map(|it| it.era)
+    let (mut states, mut told) = (driver.status(), None);
+    while let Ok(Some([since, now])) = states
+        .wait_for(|it| it.vouches_for.is_some() && it.vouches_for != told)
+        .await
+        .map(|it| it.vouches_for)
     {
-        let [since, now] = [*first.get_or_insert(era), era].map(|it| Era::numbered(it.0));
-        match since == now || directory.vouch(since, now, &[lab]).await.is_ok() {
-            true => latest = Some(era),
-            false => sleep(ASK_AGAIN_AFTER).await,
+        match directory.vouch(since, now, lab).await {
+            Ok(()) => told = Some([since, now]),
+            Err(_) => sleep(ASK_AGAIN_AFTER).await,
         }
     }
 }

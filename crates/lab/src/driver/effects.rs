@@ -158,6 +158,10 @@ impl Effects {
                 let saving = storage.blocking(|disk| disk.policy_file.write(decisions));
                 Event::PolicySaved(saving.await.map_err(|error| format!("{error:#}")))
             }
+            Action::SaveTip(tip) => {
+                let saving = storage.blocking(move |disk| disk.tip_file.write(&tip));
+                Event::TipSaved(saving.await.map_err(|error| error.to_string()))
+            }
             Action::Install(deposits) => {
                 let outcome = self.install(&deposits, progress).await;
                 progress.index().await;

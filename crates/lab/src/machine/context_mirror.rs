@@ -38,6 +38,8 @@ pub struct ContextMirror {
     retry_at: Option<Instant>,
     /// The latest read had records that could still be dropped, and put back without their contexts.
     is_provisional: bool,
+    /// The latest read found the lab confirmed.
+    has_found_confirmed: bool,
     /// The directory will never take the latest write.
     is_refused: bool,
 }
@@ -45,6 +47,10 @@ pub struct ContextMirror {
 impl ContextMirror {
     pub fn has_read(&self) -> bool {
         self.read_in.is_some()
+    }
+
+    pub fn has_found_confirmed(&self) -> bool {
+        self.has_found_confirmed
     }
 
     pub fn is_reading(&self) -> bool {
@@ -139,6 +145,7 @@ impl ContextMirror {
             Ok(_) => return self.fail(DirectoryError::NewEra, reconciler, turn),
             Err(error) => return self.fail(error, reconciler, turn),
         };
+        self.has_found_confirmed = page.is_confirmed;
         self.is_provisional |= !page.is_confirmed && page.published < ledger.count();
         let after = page.deposits.last().map_or(page.count, |last| last.number);
         let mut contexts = contexts.into_iter().peekable();

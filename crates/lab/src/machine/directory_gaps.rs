@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use directory::{DepositPage, Losses, NewDeposit, RecordedDeposit, Restoration, SealedName};
+use directory::{
+    DepositPage, Losses, NewDeposit, RecordedDeposit, Restoration, SealedName, proven_prefix,
+};
 use library::Digest;
-use spectra::Bins;
+use spectra::{Bins, History};
 
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
@@ -32,21 +34,25 @@ pub fn unrecorded_withdrawals(
     numbers.filter(|&number| !is_recorded(number)).collect()
 }
 
-/// The files whose bins the directory needs. `with_new` adds those that are to be adopted.
-pub fn to_describe(inventory: &Inventory, page: &DepositPage, with_new: bool) -> Vec<Digest> {
+/// The files whose bins the directory needs. A `tip` adds those that may get a new number.
+pub fn to_describe(inventory: &Inventory, page: &DepositPage, tip: Option<History>) -> Vec<Digest> {
     let ledger = inventory.ledger();
     let lost = ledger.records_after(page.count).filter(|record| !ledger.is_retired(record.number));
-    let new = inventory.unnumbered.to_adopt().iter().filter(|_| with_new);
+    let to_adopt = inventory.unnumbered.to_adopt().iter().filter(|_| tip.is_some());
+    let is_behind = tip.is_some_and(|it| it.deposits > ledger.count());
+    let new = to_adopt.chain(inventory.unnumbered.set_aside().iter().filter(|_| is_behind));
     lost.map(|record| &record.digest).chain(new).copied().collect()
 }
 
-/// All that the ledger has and `page` lacks, and after it the `files` that have no record. The two
+/// All that the ledger has and `page` lacks, and after it those of the `files` that are to be
+/// adopted, or that give the hash of the `tip`. The two
 /// agree as far as the page goes. What is not final there is sent too, for it may be gone by now.
 pub fn build(
     inventory: &Inventory,
     page: &DepositPage,
     mut files: Vec<FileDescription>,
     losses: &Losses,
+    tip: History,
 ) -> Restoration {
     let (ledger, kept) = (inventory.ledger(), final_count(page));
     let mut lost = Restoration {
@@ -78,7 +84,14 @@ pub fn build(
         }));
     }
     let unrecorded = Vec::from_iter(files);
-    let admitted = losses.admitted((ledger.count(), ledger.running_hash()), &unrecorded);
+    let is_ordered = |it: &&NewDeposit| inventory.unnumbered.to_adopt().contains(&it.digest);
+    let admitted = match tip.deposits > ledger.count() {
+        true => proven_prefix(ledger.running_hash(), &unrecorded, &[tip.hash]),
+        false => {
+            let ordered = unrecorded.iter().take_while(is_ordered);
+            losses.admitted((ledger.count(), ledger.running_hash()), ordered)
+        }
+    };
     unrecorded.into_iter().take(admitted).for_each(|file| lost.push(file));
     lost
 }

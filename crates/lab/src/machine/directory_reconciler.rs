@@ -14,6 +14,7 @@ use directory::{
     RecordedDeposit, Restoration, Settlement,
 };
 use library::Digest;
+use spectra::History;
 
 use super::directory_gaps;
 use super::directory_read::{
@@ -33,6 +34,7 @@ use super::saver::LedgerSaver;
 use super::sync_message::LedgerTrust;
 use super::turn::{RETRY, Turn};
 use super::unnumbered::LATE_COMMITS_END;
+use super::vouching::Vouching;
 
 /// Bounds what a lab costs the directory if every batch asks for a read.
 const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
@@ -114,9 +116,17 @@ pub struct DirectoryReconciler {
     marks: MarkReads,
     /// As of the node's first read, or later.
     pub losses: Losses,
+    /// The deposits of the tip with which the node started.
+    tip: History,
+    peers: usize,
+    pub vouching: Vouching,
 }
 
 impl DirectoryReconciler {
+    pub fn new(tip: History, peers: usize) -> DirectoryReconciler {
+        DirectoryReconciler { tip, peers, ..Default::default() }
+    }
+
     pub fn is_reconciled(&self) -> bool {
         self.standing.is_reconciled
     }
@@ -391,6 +401,7 @@ impl DirectoryReconciler {
             self.fail(DirectoryError::Unavailable(reason.into()), turn);
         } else if peers.quorum(ticket, has_caught_up).may_confirm() {
             let mut page = std::mem::take(page);
+            self.vouching.on_heard(peers.quorum(ticket, has_caught_up).have_enough_caught_up());
             if let Some(dispute) = undecided(inventory.ledger(), &page) {
                 if dispute.number > self.count_before_read {
                     // A peer has brought that record since, and it may be newer than the page.
@@ -477,6 +488,7 @@ impl DirectoryReconciler {
     }
 
     /// A lone node that has just started numbers its generated deposits on the way, many in a call.
+    /// So it does with files that prove to be those of its tip.
     fn describe_to_confirm(
         &mut self,
         page: DepositPage,
@@ -494,7 +506,7 @@ impl DirectoryReconciler {
         inventory: &Inventory,
         turn: &mut Turn,
     ) {
-        let files = directory_gaps::to_describe(inventory, &page, is_all);
+        let files = directory_gaps::to_describe(inventory, &page, is_all.then_some(self.tip));
         if files.is_empty() {
             return self.restore(page, Vec::new(), inventory, turn);
         }
@@ -524,7 +536,7 @@ impl DirectoryReconciler {
         let ledger = inventory.ledger();
         // A withdrawal that has come meanwhile must not go without the replacement that caused it.
         self.to_publish = self.to_publish.max(ledger.published());
-        let lost = directory_gaps::build(inventory, &page, files, &self.losses);
+        let lost = directory_gaps::build(inventory, &page, files, &self.losses, self.tip);
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
         if page.is_confirmed || has_new_numbers || ledger.has_left() {
@@ -652,6 +664,7 @@ impl DirectoryReconciler {
 
     fn reconcile(&mut self, era: Era) {
         let is_of_one_era = self.eras_of_news.iter().all(|news| *news == Some(era));
+        self.vouching.on_reconciled(era, self.peers);
         self.standing.is_reconciled = true;
         self.standing.numbered_in = is_of_one_era.then_some(era);
         self.is_wanted |= !is_of_one_era;

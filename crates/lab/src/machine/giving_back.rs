@@ -2,26 +2,43 @@
 //!
 //! A node on an old disk learns from them what it lacks, and a restore may have taken some away. So:
 //!
-//! - A node confirms its lab only after it has given back all that its [quorum](super::quorum) has.
+//! - A node confirms its lab only after it has given back all that its [quorum](super::quorum) has,
+//!   and each node has [reported what it has lost](super::loss_reporter).
 //! - Any other node that starts relies only on reads that began after it had seen the lab confirmed.
 
+use super::loss_reporter::Progress;
+use super::lost_contexts;
 use super::services::Services;
 use super::turn::Turn;
 
 /// Lets a pass confirm the lab once the directory has the ledger's marks and contexts, and knows
-/// what the node has lost.
+/// what the nodes have lost.
 pub fn step(services: &mut Services, turn: &mut Turn) {
-    let Services { inventory, reconciler, bars, mirror, loss_reporter, .. } = services;
-    loss_reporter.step(reconciler, inventory, turn);
-    if reconciler.era().is_some() {
+    let has_caught_up = services.has_caught_up();
+    let Services { inventory, reconciler, bars, mirror, peers, loss_reporter, .. } = services;
+    let Some(era) = reconciler.era_of_mirrors() else { return };
+    let progress = Progress {
+        era,
+        is_confirmed: reconciler.era().is_some(),
+        has_found_unconfirmed: reconciler.has_found_unconfirmed(),
+        has_read_contexts: mirror.has_read(),
+    };
+    loss_reporter.step(progress, inventory, turn);
+    if progress.is_confirmed {
         mirror.on_confirmed();
     }
+    let are_losses_known =
+        loss_reporter.has_reported() && !peers.does_any_suspect_a_loss(has_caught_up);
     if let Some([marks, contexts]) = reconciler.awaited(|| [bars.ticket(), mirror.read_again()])
         && (bars.outcome(marks) == Some(true)
             && mirror.has_given_back(contexts)
-            && loss_reporter.is_done()
+            && are_losses_known
             || inventory.ledger().has_left())
     {
+        if !mirror.has_found_confirmed() {
+            reconciler.vouching.on_unconfirmed(era);
+        }
+        lost_contexts::recall(inventory.ledger_mut());
         reconciler.confirm(inventory.ledger(), turn);
     }
 }

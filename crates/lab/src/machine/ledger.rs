@@ -356,6 +356,11 @@ impl Ledger {
         Some(self.records.get(place as usize)?.1)
     }
 
+    /// The first `count` records as pins name them, if there are so many.
+    pub fn history_at(&self, count: u32) -> Option<History> {
+        Some(History { deposits: count, hash: History::shorten(&self.running_hash_at(count)?) })
+    }
+
     /// The running hash of as many of the directory's volumes as are known to lack this digest.
     pub fn checked_without(&self, digest: &Digest) -> [u8; 32] {
         let count = self.number_of(digest).map_or(self.count(), |number| number - 1);

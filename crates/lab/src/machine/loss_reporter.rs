@@ -1,74 +1,113 @@
-//! Tells the directory of a [loss](directory::Loss) that only this node can know of.
+//! Tells the directory of a [loss](directory::Loss) that only this node can know of, before the lab
+//! is confirmed. A curator then makes it good or goes on without it.
 //!
-//! A node that starts without a whole ledger, beside a directory that may be a backup, cannot tell
-//! whether its files without a number have had receipts. So it reports them as lost deposits, before
-//! it confirms the lab. A curator then adopts them or goes on without them.
+//! - The lab lacks something of the [tip](super::tip) with which the node started.
+//! - The node started without a whole ledger, beside a directory that may be a backup. It cannot tell
+//!   whether its files without a number have had receipts, so they count as lost deposits.
 
 use std::time::Instant;
 
-use directory::{DirectoryError, Sighting};
+use directory::{ContextVersion, DirectoryError, Sighting};
+use library::Digest;
 
-use super::directory_reconciler::DirectoryReconciler;
 use super::inventory::Inventory;
 use super::ledger::Ledger;
-use super::protocol::Action;
+use super::protocol::{Action, Tip};
 use super::turn::{RETRY, Turn};
 
+/// How far the node has come with the directory.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    /// The era in which the ledger has every record that the directory or a peer has.
+    pub era: directory::Era,
+    pub is_confirmed: bool,
+    /// Some read since the start has found that the directory may be a backup.
+    pub has_found_unconfirmed: bool,
+    pub has_read_contexts: bool,
+}
+
 pub struct LossReporter {
-    /// The node started without a whole ledger, and has yet to look at its files.
+    /// The node has yet to look at its files, which may be lost deposits.
     lacks_ledger: bool,
-    unreported: Vec<Sighting>,
+    /// What has yet to be found in the ledger, or reported.
+    seen: Vec<Sighting>,
+    corrections: Vec<(Digest, ContextVersion)>,
     is_calling: bool,
     retry_at: Option<Instant>,
 }
 
-impl LossReporter {
-    pub fn new(ledger: &Ledger) -> LossReporter {
-        let lacks_ledger = !ledger.has_joined();
-        LossReporter { lacks_ledger, unreported: Vec::new(), is_calling: false, retry_at: None }
-    }
-
-    pub fn is_done(&self) -> bool {
-        !self.lacks_ledger && self.unreported.is_empty()
-    }
-
-    pub fn step(
-        &mut self,
-        reconciler: &DirectoryReconciler,
-        inventory: &Inventory,
-        turn: &mut Turn,
-    ) {
-        // From then on the ledger has every record that the directory or a peer has.
-        let Some(era) = reconciler.era_of_mirrors() else { return };
-        let files = inventory.unnumbered.set_aside().len() as u32;
-        if std::mem::take(&mut self.lacks_ledger) && reconciler.has_found_unconfirmed() && files > 0
-        {
-            self.unreported.push(Sighting::of_count(inventory.ledger().count() + files));
+fn lacks(ledger: &Ledger, seen: Sighting) -> bool {
+    match seen {
+        Sighting::Deposits(history) => ledger.history_at(history.deposits) != Some(history),
+        Sighting::Removal(number) => {
+            !ledger.is_retired(number)
+                && ledger.record(number).is_none_or(|it| !ledger.is_withdrawn(&it.digest))
         }
-        if self.unreported.is_empty()
-            || self.is_calling
-            || self.retry_at.is_some_and(|time| !turn.has_reached(time))
-        {
+    }
+}
+
+impl LossReporter {
+    /// A lone node's tip may be as old as the backup of its keys, and no peer has a later one.
+    pub fn new(ledger: &Ledger, tip: &Tip, peers: usize) -> LossReporter {
+        LossReporter {
+            lacks_ledger: !ledger.has_joined() && (peers == 0 || *tip == Tip::default()),
+            seen: tip.sightings().collect(),
+            corrections: tip.corrections.clone(),
+            is_calling: false,
+            retry_at: None,
+        }
+    }
+
+    pub fn has_reported(&self) -> bool {
+        !self.lacks_ledger && self.seen.is_empty()
+    }
+
+    /// Whether the ledger expects each context that the tip names.
+    pub fn has_checked_contexts(&self) -> bool {
+        self.corrections.is_empty()
+    }
+
+    /// Whether the node would report something now. No peer may then confirm the lab.
+    pub fn suspects_a_loss(&self, inventory: &Inventory) -> bool {
+        let (ledger, contexts) = (inventory.ledger(), inventory.ledger().contexts());
+        self.lacks_ledger && !inventory.unnumbered.set_aside().is_empty()
+            || self.seen.iter().any(|it| lacks(ledger, *it))
+            || self.corrections.iter().any(|(digest, version)| {
+                !ledger.is_withdrawn(digest) && contexts.known(digest) < Some(*version)
+            })
+    }
+
+    pub fn step(&mut self, progress: Progress, inventory: &mut Inventory, turn: &mut Turn) {
+        if progress.has_read_contexts && !self.corrections.is_empty() {
+            let ledger = inventory.ledger_mut();
+            self.corrections.retain(|(digest, _)| {
+                ledger.number_of(digest).is_some() && !ledger.is_withdrawn(digest)
+            });
+            self.corrections
+                .drain(..)
+                .for_each(|(it, version)| ledger.contexts_mut().expect(it, version));
+            super::lost_contexts::note(ledger);
+        }
+        if self.is_calling || self.retry_at.is_some_and(|time| !turn.has_reached(time)) {
             return;
         }
-        self.is_calling = true;
-        let unconfirmed_in = reconciler.era().is_none().then_some(era);
-        turn.act(Action::RecordLosses(unconfirmed_in, self.unreported.clone()));
+        let files = inventory.unnumbered.set_aside().len() as u32;
+        if std::mem::take(&mut self.lacks_ledger) && progress.has_found_unconfirmed && files > 0 {
+            self.seen.insert(0, Sighting::of_count(inventory.ledger().count() + files));
+        }
+        self.seen.retain(|it| lacks(inventory.ledger(), *it));
+        if !self.seen.is_empty() {
+            self.is_calling = true;
+            let unconfirmed_in = (!progress.is_confirmed).then_some(progress.era);
+            turn.act(Action::RecordLosses(unconfirmed_in, self.seen.clone()));
+        }
     }
 
-    pub fn on_recorded(
-        &mut self,
-        outcome: Result<(), DirectoryError>,
-        reconciler: &mut DirectoryReconciler,
-        turn: &Turn,
-    ) {
+    pub fn on_recorded(&mut self, outcome: &Result<(), DirectoryError>, turn: &Turn) {
         self.is_calling = false;
         match outcome {
-            Ok(()) => self.unreported.clear(),
-            Err(error) => {
-                self.retry_at = Some(turn.after(RETRY));
-                reconciler.on_mirror_failed(error, turn);
-            }
+            Ok(()) => self.seen.clear(),
+            Err(_) => self.retry_at = Some(turn.after(RETRY)),
         }
     }
 }

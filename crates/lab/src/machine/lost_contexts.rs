@@ -18,7 +18,7 @@ pub fn note(ledger: &mut Ledger) {
     }
 }
 
-/// For a ledger that has just been read.
+/// For a ledger that has just been read, or has heard its peers.
 pub fn recall(ledger: &mut Ledger) {
     let version = |note: Note| {
         let both = note.iter().rfold(0, |sum, byte| sum << 8 | u128::from(*byte));

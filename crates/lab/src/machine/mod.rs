@@ -64,11 +64,13 @@ mod set_aside;
 mod silent_peer;
 mod status;
 mod sync_message;
+mod tip;
 mod turn;
 mod unnumbered;
 mod unsaved_contexts;
 mod upkeep;
 mod verdict;
+mod vouching;
 
 use std::time::Instant;
 
@@ -80,6 +82,7 @@ use spectra::ShortDigest;
 
 pub use self::agreements::Agreement;
 pub use self::contexts::{ListedContext, VersionedContext};
+use self::directory_reconciler::DirectoryReconciler;
 pub use self::dispute::name_of_side;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
@@ -98,6 +101,7 @@ use self::rounds::Ticket;
 use self::services::Services;
 pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
 pub use self::sync_message::SyncMessage;
+use self::tip::TipKeeper;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
 pub use self::verdict::{
@@ -113,6 +117,7 @@ pub struct Boot {
     /// A name that no other start of any node has. It signs the changes of policy.
     pub author: String,
     pub decisions: Decisions,
+    pub tip: Tip,
     pub facts: Vec<Fact>,
     /// The ledger file has no damaged line, and can be appended to.
     pub is_ledger_whole: bool,
@@ -138,7 +143,7 @@ impl LabMachine {
         ledger.contexts_mut().held_mut().sign(&boot.author);
         lost_contexts::recall(&mut ledger);
         let mut services = Services {
-            loss_reporter: LossReporter::new(&ledger),
+            loss_reporter: LossReporter::new(&ledger, &boot.tip, boot.peers),
             inventory: Inventory::new(ledger, boot.files, boot.index),
             saver: Default::default(),
             bars: Default::default(),
@@ -147,7 +152,8 @@ impl LabMachine {
             loss_marks: Default::default(),
             peers: Peers::new(boot.peers),
             silent_peer: Default::default(),
-            reconciler: Default::default(),
+            reconciler: DirectoryReconciler::new(boot.tip.published, boot.peers),
+            tip: TipKeeper::new(boot.tip),
             publisher: Default::default(),
             indexer: Default::default(),
             mirror: Default::default(),
@@ -226,6 +232,7 @@ impl LabMachine {
                 mirror.on_read(page, inventory.ledger_mut(), reconciler, turn);
                 if !mirror.is_reading() && peers.have_given_contexts(Ticket::FIRST) == Some(true) {
                     lost_contexts::note(inventory.ledger_mut());
+                    lost_contexts::recall(inventory.ledger_mut());
                 }
             }
             Event::ContextsRecorded(outcome) => {
@@ -237,7 +244,8 @@ impl LabMachine {
             }
             Event::Barred(outcome) => bars.on_written(outcome, reconciler, turn),
             Event::LossesRecorded(outcome) => {
-                services.loss_reporter.on_recorded(outcome, reconciler, turn)
+                services.loss_reporter.on_recorded(&outcome, turn);
+                outcome.unwrap_or_else(|error| reconciler.on_mirror_failed(error, turn));
             }
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
@@ -289,6 +297,7 @@ impl LabMachine {
             }
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
+            Event::TipSaved(outcome) => services.tip.on_saved(outcome),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
             Event::IndexChecked(outcome) => upkeep.index_check.on_checked(outcome, inventory, turn),
             Event::Discarded(outcome) => upkeep.set_aside.discarder.on_discarded(outcome, turn),
@@ -353,6 +362,9 @@ impl LabMachine {
             saver.step(inventory.ledger_mut(), turn);
         }
         policy.step(turn);
+        if reconciler.era().is_some() && services.loss_reporter.has_reported() {
+            services.tip.step(inventory.ledger(), turn);
+        }
     }
 
     /// When the machine wants an [`Event::Timer`], unless another event comes first.

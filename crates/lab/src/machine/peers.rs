@@ -65,6 +65,8 @@ struct Peer {
     /// The latest comparison got no answer.
     is_down: bool,
     revoked: Ticket,
+    /// Its latest answer said that it has a loss to report.
+    suspects_a_loss: bool,
     /// Unknown until it has answered.
     is_030: Option<bool>,
 }
@@ -210,6 +212,11 @@ impl Peers {
 
     pub fn has_one_of_030(&self) -> bool {
         self.all.iter().any(|peer| peer.is_030 == Some(true))
+    }
+
+    /// A node that `has_caught_up` does not wait for one that has fallen silent since it said so.
+    pub fn does_any_suspect_a_loss(&self, has_caught_up: bool) -> bool {
+        self.all.iter().any(|peer| peer.suspects_a_loss && !(has_caught_up && peer.is_down))
     }
 
     /// Whether one that answered last time has yet to do so again.
@@ -361,6 +368,7 @@ impl Peers {
         if agreement == LedgerAgreement::Includes && !holds_unsettled {
             peer.settled = round;
         }
+        peer.suspects_a_loss = holds_unsettled && !standing.is_reconciled;
         if has_copied {
             peer.copied = round;
         }
@@ -414,7 +422,7 @@ impl Peers {
 
     pub fn on_revoked(&mut self, id: PeerId) {
         self.on_failure(id, "its key has been revoked");
-        self.all[id].revoked = self.all[id].failed;
+        (self.all[id].revoked, self.all[id].suspects_a_loss) = (self.all[id].failed, false);
     }
 
     pub fn on_failure(&mut self, id: PeerId, failure: &str) {

@@ -7,7 +7,8 @@ use directory::{
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
-use spectra::{Provenance, ShortDigest};
+use serde::{Deserialize, Serialize};
+use spectra::{History, Provenance, ShortDigest};
 
 use super::contexts::VersionedContext;
 use super::ledger::Fact;
@@ -173,6 +174,7 @@ pub enum Event {
     Described(DescribeReason, Vec<FileDescription>),
     LedgerSaved(Result<(), String>),
     PolicySaved(Result<(), String>),
+    TipSaved(Result<(), String>),
     Installed(Vec<(u32, Digest)>, Result<(), String>),
     IndexCleared,
     IndexChecked(Result<(), String>),
@@ -233,6 +235,8 @@ pub enum Action {
     SaveLedger { facts: Vec<Fact>, replaces: bool },
     /// Ends in [`Event::PolicySaved`].
     SavePolicy(Decisions),
+    /// Ends in [`Event::TipSaved`].
+    SaveTip(Tip),
     /// Indexes these files under these numbers. Ends in [`Event::Installed`].
     Install(Vec<(u32, Digest)>),
     /// Ends in [`Event::IndexCleared`].
@@ -244,6 +248,22 @@ pub enum Action {
     Discard(Vec<Digest>),
     /// Ends in [`Event::Erased`].
     Erase(LogOrIndex, Vec<Digest>),
+}
+
+/// What the lab is [known to have confirmed](super::tip). Files hold this type.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tip {
+    pub published: History,
+    pub withdrawn: Vec<u32>,
+    /// The latest that this node has confirmed of each deposit.
+    pub corrections: Vec<(Digest, ContextVersion)>,
+}
+
+impl Tip {
+    pub fn sightings(&self) -> impl Iterator<Item = Sighting> {
+        let deposits = (self.published.deposits > 0).then_some(Sighting::Deposits(self.published));
+        deposits.into_iter().chain(self.withdrawn.iter().copied().map(Sighting::Removal))
+    }
 }
 
 /// One page of the lab's records, and what the node's keys make of it.

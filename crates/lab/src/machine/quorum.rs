@@ -34,7 +34,11 @@ impl Quorum {
         let all_but_one = self.peers.saturating_sub(1);
         let are_all_heard = self.heard + self.revoked >= self.peers
             && self.agreeing >= all_but_one.max(self.peers.min(1));
-        are_all_heard || self.has_caught_up && self.caught_up >= all_but_one
+        are_all_heard || self.have_enough_caught_up()
+    }
+
+    pub fn have_enough_caught_up(&self) -> bool {
+        self.has_caught_up && self.caught_up >= self.peers.saturating_sub(1)
     }
 }
 

@@ -71,7 +71,7 @@ pub enum Refusal {
     )]
     DigestNeeded,
     #[error(
-        "number {0} was given after this lab, the directory and all gateways were down together. If \
+        "number {0} was given after this lab and the directory were down together. If \
          they were restored, an earlier deposit may have had it, so nothing was withdrawn or changed. \
          Send the digest of the deposit's receipt too, in the header If-Match: \"DIGEST\", or run \
          `spectramesh withdraw DIGEST`"

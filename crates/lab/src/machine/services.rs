@@ -14,6 +14,7 @@ use super::publisher::Publisher;
 use super::saver::LedgerSaver;
 use super::silent_peer::SilentPeer;
 use super::sync_message::LedgerTrust;
+use super::tip::TipKeeper;
 
 pub struct Services {
     pub inventory: Inventory,
@@ -23,6 +24,7 @@ pub struct Services {
     pub policy_marks: PolicyMarks,
     pub loss_marks: LossMarks,
     pub loss_reporter: LossReporter,
+    pub tip: TipKeeper,
     pub peers: Peers,
     pub silent_peer: SilentPeer,
     pub reconciler: DirectoryReconciler,
@@ -34,7 +36,9 @@ pub struct Services {
 impl Services {
     /// See [`quorum`](super::quorum).
     pub fn has_caught_up(&self) -> bool {
-        self.reconciler.is_reconciled() && self.mirror.has_read()
+        self.reconciler.is_reconciled()
+            && self.mirror.has_read()
+            && self.loss_reporter.has_checked_contexts()
     }
 
     pub fn standing(&self) -> LedgerTrust {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use context::{ContextTable, DepositContext};
-use directory::{Dispute, RecordedDeposit};
+use directory::{Dispute, Era, RecordedDeposit};
 use search::EraId;
 use spectra::HistoryHash;
 
@@ -45,6 +45,8 @@ pub struct SearchStatus {
     pub contexts: Arc<ContextTable>,
     /// The ledger has been given the directory's names since the start.
     pub has_names: bool,
+    /// Two eras of the directory, between which the lab has lost no number.
+    pub vouches_for: Option<[Era; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -99,7 +99,10 @@ impl Upkeep {
 
     /// A gateway that needs the node's word has no directory, and so may not know of a loss.
     pub fn may_vouch(&self, services: &Services) -> bool {
-        self.may_search(services) && !self.noticed.is_incomplete() && !has_open_loss(services)
+        self.may_search(services)
+            && !self.noticed.is_incomplete()
+            && !has_open_loss(services)
+            && services.loss_reporter.has_reported()
     }
 
     pub fn on_notice(&mut self, notice: RetirementNotice, services: &mut Services) {
@@ -217,6 +220,7 @@ impl Upkeep {
             is_open: self.is_open(),
             lacks_peer: services.peers.are_all_down(),
             contexts: inventory.ledger().contexts().table().clone(),
+            vouches_for: services.reconciler.vouching.span(),
             has_names: services.mirror.has_read(),
         }
     }

@@ -49,7 +49,8 @@ pub struct Peer {
 impl Peer {
     pub fn at(address: &str, endpoint: &Endpoint, storage: &Arc<Storage>) -> Arc<Peer> {
         let (address, endpoint, storage) = (address.to_owned(), endpoint.clone(), storage.clone());
-        let (idle, offers, unanswered, merged_keys, failing_since, lacks_hashes) = Default::default();
+        let (idle, offers, unanswered, merged_keys, failing_since, lacks_hashes) =
+            Default::default();
         Arc::new(Peer {
             address,
             endpoint,

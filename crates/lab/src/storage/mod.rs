@@ -10,6 +10,7 @@ pub mod old_machines;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
+pub mod tip_file;
 pub mod withdrawn_hashes;
 pub mod write_watch;
 
@@ -31,6 +32,7 @@ use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
 use self::name_keys::{NameKey, NameKeys};
 use self::policy_file::PolicyFile;
+use self::tip_file::TipFile;
 use self::withdrawn_hashes::WithdrawnHashes;
 use crate::config::LabConfig;
 use crate::memory::MemoryWatch;
@@ -44,6 +46,7 @@ pub struct Storage {
     pub names: EncryptedNames,
     pub ledger_file: LedgerFile,
     pub policy_file: PolicyFile,
+    pub tip_file: TipFile,
     pub read_alike: read_alike::ReadAlike,
     pub old_machines: old_machines::OldMachines,
     pub withdrawn_hashes: WithdrawnHashes,
@@ -83,9 +86,10 @@ impl Storage {
         let mut library = open_library()
             .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
         library.keep_within(memory.room_for_accepted());
-        let key = &endpoint.config().key;
-        let key =
-            fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
+        let read = |path: &Path| {
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let (key, authority) = (read(&endpoint.config().key)?, read(&endpoint.config().authority)?);
         let policy_file = PolicyFile::of(config, certificate, data_dir);
         ledger_file.erase_unfinished_copies();
         let names = EncryptedNames { keys: NameKeys::open(&key, endpoint.config(), data_dir) };
@@ -95,6 +99,7 @@ impl Storage {
             library,
             names,
             ledger_file,
+            tip_file: TipFile::of(id, &authority, &policy_file.path),
             policy_file,
             read_alike: read_alike::ReadAlike::open(data_dir),
             old_machines: old_machines::OldMachines::open(data_dir, endpoint.config()),

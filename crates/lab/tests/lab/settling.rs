@@ -71,10 +71,10 @@ fn is_unsettled(files: Vec<Digest>, peer_holds_unsettled: Option<bool>) -> [bool
     let mut machine =
         LabMachine::new(Boot { peers: 1, to_adopt: files.clone(), files, ..Boot::default() }, now);
     let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
-    let requests = [Request::CatchUp, Request::Compare(SyncMessage::default())];
-    let mut due =
-        Vec::from_iter((0..).map(RequestId).zip(requests).map(|(id, it)| Event::Request(id, it)));
-    for _ in 0..100 {
+    let mut due = vec![Event::Request(RequestId(0), Request::CatchUp)];
+    for step in 0..100 {
+        let question = Event::Request(RequestId(1), Request::Compare(SyncMessage::default()));
+        due.extend((step == 50).then_some(question));
         now.monotonic += Duration::from_millis(100);
         let events = std::mem::replace(&mut due, vec![Event::Timer]);
         for action in events.into_iter().flat_map(|event| machine.handle(event, now)) {

@@ -33,6 +33,10 @@ pub struct Sent {
 #[derive(Default)]
 pub struct Promises {
     pub receipts: Vec<(u32, Digest, Instant)>,
+    /// Those that were lost with the directory and the lab's disks. Curators still have them.
+    pub lost_receipts: Vec<(u32, Digest)>,
+    /// Those of the lost that a tip has, and of whose loss the directory has yet to hear.
+    pub unreported: Vec<(u32, Digest)>,
     /// These have had receipts, whose numbers an operator has given to other files.
     pub renumbered: Vec<Digest>,
     pub withdrawals: Vec<(Digest, Instant)>,
@@ -50,27 +54,19 @@ pub struct Promises {
     pub lost_ledgers: BTreeSet<NodeId>,
     pub asked_to_retire: BTreeSet<Digest>,
     pub was_asked_to_leave: bool,
-    numbers_being_withdrawn: Vec<u32>,
     unblockings_under_way: u32,
     last_unblocking_ended: Option<Instant>,
 
     pub has_lost_a_disk: bool,
+    /// A whole machine has gone back, or a tip was not written in time.
+    pub has_lost_a_tip: bool,
+    /// The directory has gone back to before it knew the lab.
+    pub was_forgotten: bool,
     /// How often promises were lost, because the directory and the lab's disks had both gone back.
     pub losses: u32,
 }
 
 impl Promises {
-    /// After a loss, the number may by now be another file's.
-    pub fn begin_withdrawal_by_number(&mut self, number: u32, history: &[Digest]) {
-        self.asked_to_withdraw.extend(history.get(number as usize - 1));
-        self.numbers_being_withdrawn.push(number);
-    }
-
-    pub fn end_withdrawal_by_number(&mut self, number: u32) {
-        let place = self.numbers_being_withdrawn.iter().position(|&one| one == number);
-        self.numbers_being_withdrawn.swap_remove(place.unwrap());
-    }
-
     pub fn begin_unblocking(&mut self) {
         self.unblockings_under_way += 1;
         (self.is_blocked, self.blocked_everywhere_at) = (false, None);
@@ -98,10 +94,7 @@ impl Promises {
         self.may_be_erased(digest) || self.asked_to_retire.contains(digest)
     }
 
-    pub fn check_directory(&mut self, history: &[Digest], retired: &[u32]) {
-        let named =
-            self.numbers_being_withdrawn.iter().filter_map(|n| history.get(*n as usize - 1));
-        self.asked_to_withdraw.extend(named.filter(|_| self.losses > 0));
+    pub fn check_directory(&self, history: &[Digest], retired: &[u32]) {
         let are_asked = retired.iter().all(|&n| self.may_be_retired(&history[n as usize - 1]));
         assert!(are_asked, "a deposit is retired that nobody removed");
     }
@@ -145,6 +138,15 @@ impl World {
         assert!(deposits.iter().all(|it| is_asked(&it.digest)), "a file is numbered unasked");
     }
 
+    /// The lab has just been confirmed, and must not go on in silence without a deposit.
+    pub fn check_lost_receipts(&mut self, lab: usize, history: &[Digest]) {
+        let promises = &mut self.promises[lab];
+        let is_back = |(number, digest)| history.get(number as usize - 1) == Some(&digest);
+        let is_known = std::mem::take(&mut promises.unreported).into_iter().all(is_back)
+            || self.directory.state.is_renumbered(spectra::LabId(lab as u32));
+        assert!(is_known || promises.has_lost_a_tip, "a deposit is lost in silence");
+    }
+
     pub fn note_receipt(&mut self, node: NodeId, number: u32, digest: Digest) {
         let lab = self.nodes[node].lab;
         trace!(self, "curator: {} is deposit {number}", files::name(&digest));
@@ -158,7 +160,11 @@ impl World {
         self.assert_durable(lab, 2, |disk| {
             disk.records().any(|record| record == (number as usize - 1, &digest))
         });
+        let has_tip = self.nodes[node].tip.published.deposits >= number;
+        let may_be_late = self.has_been_slow || self.promises[lab].has_lost_a_disk;
+        assert!(has_tip || may_be_late, "a receipt comes before its tip");
         let promises = &mut self.promises[lab];
+        promises.has_lost_a_tip |= !has_tip;
         promises.receipts.push((number, digest, self.now));
         promises.winners.extend(promises.contested.take(&digest));
         self.drop_lost_promises(lab);
@@ -204,13 +210,23 @@ impl World {
     /// it. All others still hold, and so do those that are made afterwards.
     pub fn drop_lost_promises(&mut self, lab: usize) {
         let page = self.directory.page(lab);
+        self.promises[lab].was_forgotten |= page == Err(DirectoryError::NotAMember);
         if !self.promises[lab].has_lost_a_disk || page == Err(DirectoryError::Left) {
             return;
         }
         self.drop_lost_contexts(lab);
         let mut promises = std::mem::take(&mut self.promises[lab]);
-        let Promises { receipts, withdrawals, left_at, losses, contested, winners, .. } =
-            &mut promises;
+        let Promises {
+            receipts,
+            withdrawals,
+            left_at,
+            losses,
+            contested,
+            winners,
+            lost_receipts,
+            unreported,
+            ..
+        } = &mut promises;
         let page = page.unwrap_or_default();
         let is_held = |fact| self.disks_with(lab, |disk| disk.synced_ledger.contains(&fact)) > 0;
         let recorded = |number: &u32| page.deposits.get(*number as usize - 1).map(|it| it.digest);
@@ -229,8 +245,13 @@ impl World {
             };
             let is_disputed = self.disks_with(lab, disputes) > 0
                 && self.disks_with(lab, |disk| disk.remembers(deposits)) < 2;
-            recorded(&number) == Some(digest)
-                || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) > 0
+            let is_kept = recorded(&number) == Some(digest)
+                || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) > 0;
+            if !is_kept {
+                lost_receipts.push((number, digest));
+                unreported.push((number, digest));
+            }
+            is_kept
         });
         contested.extend(winners.extract_if(.., |file| receipts.iter().all(|it| it.1 != *file)));
         withdrawals.retain(|(digest, _)| {

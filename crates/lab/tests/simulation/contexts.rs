@@ -188,7 +188,16 @@ impl World {
                 }
                 let subject =
                     ContextOf::Deposit(DepositName { number, digest: Some(digest) }, None);
-                self.count("contexts given again");
+                let mut tips =
+                    self.labs[lab].iter().flat_map(|&it| &self.nodes[it].tip.corrections);
+                self.count(
+                    match tips.any(|it| it.0 == digest)
+                        && self.contexts.lost.contains(&(lab, digest))
+                    {
+                        true => "lost corrections that a tip has shown",
+                        false => "contexts given again",
+                    },
+                );
                 self.at_node(node, move |world, node| {
                     world.set_context(node, digest, subject, |_| ())
                 });

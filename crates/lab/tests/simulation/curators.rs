@@ -86,27 +86,35 @@ impl World {
     }
 
     /// A curator names a deposit by the number on its receipt, and half the files by digest too.
-    /// Those never stand for another deposit, whatever has been lost.
+    /// Neither ever stands for another deposit, even if the receipt's deposit was lost.
     pub fn withdraw(&mut self, node: NodeId) {
         let lab = self.nodes[node].lab;
         let promises = &mut self.promises[lab];
-        let Some(&(number, digest, _)) = promises.receipts.choose(&mut self.random) else { return };
+        let kept = promises.receipts.iter().map(|it| (it.0, it.1));
+        let all = kept.chain(promises.lost_receipts.iter().copied());
+        let Some((number, digest)) = all.choose(&mut self.random) else { return };
         if let Some(run) = self.lines.run_of(lab, &digest) {
             return self.withdraw_run(node, run);
         }
-        let name = DepositName { number, digest: (digest[2] % 2 == 0).then_some(digest) };
+        // The lab asks the directory that first. One that was restored without the lab has no doubt.
+        let is_in_doubt = self
+            .directory
+            .state
+            .numbers_in_doubt(LabId(lab as u32))
+            .is_some_and(|it| it.start <= number)
+            || !self.directory.is_up
+            || promises.was_forgotten && promises.has_lost_a_disk;
+        let name =
+            DepositName { number, digest: (digest[2] % 2 == 0 || is_in_doubt).then_some(digest) };
         promises.asked_to_withdraw.insert(digest);
-        if name.digest.is_none() {
-            promises.begin_withdrawal_by_number(number, self.directory.present_history(lab));
-        }
         let losses = promises.losses;
-        trace!(self, "curator: withdraws {number} at node {node}");
+        trace!(self, "curator: withdraws {name:?} at node {node}");
         self.remove(node, Request::Withdraw(name), move |world, copies| {
-            if name.digest.is_none() {
-                world.promises[lab].end_withdrawal_by_number(number);
-            }
             if let Some(copies) = copies.filter(|_| world.promises[lab].losses == losses) {
                 world.note_withdrawal(lab, digest, copies);
+                if name.digest.is_none() && world.directory.restores > 0 {
+                    world.count("withdrawals by number after a restore");
+                }
             }
         });
     }

@@ -80,6 +80,8 @@ impl DirectoryHost {
 impl World {
     pub fn start_directory(&mut self) {
         self.directory.begin_era();
+        crate::witnesses::give_seal_key(&mut self.directory.state);
+        self.directory.state.apply(Command::RaiseLevel(net::Level::SECOND)).unwrap();
         for lab in 0..self.labs.len() {
             self.directory.state.apply(Command::AddNewLab(member(lab))).unwrap();
         }
@@ -109,6 +111,8 @@ impl World {
         era: Option<Era>,
         change: LabChange,
     ) -> Result<u32, DirectoryError> {
+        let confirms = matches!(&change, LabChange::Restore(it, _) if it.confirms)
+            && self.directory.page(lab).is_ok_and(|page| !page.is_confirmed);
         let outcome =
             self.directory.state.apply(Command::ForLab { lab: LabId(lab as u32), era, change });
         if let Ok(page) = self.directory.page(lab) {
@@ -123,6 +127,9 @@ impl World {
                 page.is_confirmed
             );
             self.promises[lab].check_directory(&history, &page.retired);
+            if confirms && page.is_confirmed {
+                self.check_lost_receipts(lab, &history);
+            }
             self.check_lines(lab, &page);
             *self.directory.histories[lab].last_mut().unwrap() = history;
         }

@@ -6,7 +6,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::Decisions;
 use spectra::Provenance;
-use spectramesh_lab::machine::{Agreement, Fact, IndexContents, VersionedContext};
+use spectramesh_lab::machine::{Agreement, Fact, IndexContents, Tip, VersionedContext};
 
 #[derive(Clone, Copy)]
 pub struct StoredFile {
@@ -29,6 +29,8 @@ pub struct Disk {
     pub synced_ledger: Vec<Fact>,
     pub is_ledger_whole: bool,
     pub is_from_backup: bool,
+    /// In a backup: what lay beside the node's key, in case the whole machine goes back.
+    pub tip: Tip,
     pub name_keys: BTreeSet<String>,
     /// The files that the node has an order to adopt.
     pub generated: Vec<Digest>,

@@ -5,6 +5,7 @@ use search::{Permission, PolicyEdit};
 use spectramesh_lab::machine::{LabMachine, Request};
 
 use crate::curators::ADA;
+use crate::files::digest;
 use crate::two_histories::worlds;
 use crate::world::{Host, World, ms};
 
@@ -50,9 +51,9 @@ fn a_node_that_starts_during_a_restore_learns_that_it_lacks_a_block() {
 }
 
 #[test]
-fn a_node_that_starts_during_a_restore_learns_that_it_lacks_a_correction() {
+fn a_node_that_starts_during_a_restore_does_not_vouch_without_a_correction() {
     restore_around(
         |world| drop(world.give_first_deposit("mouse")),
-        |machine| machine.lease().contexts_heard.is_some(),
+        |it| it.lease().contexts_heard.is_some() && it.context_of(&digest(1)).is_none(),
     );
 }

@@ -182,6 +182,10 @@ impl World {
                     world.send(id, Event::PolicySaved(Ok(())));
                 });
             }
+            Action::SaveTip(tip) => {
+                node.tip = tip;
+                self.on_disk(id, move |world| world.send(id, Event::TipSaved(Ok(()))));
+            }
             Action::Install(deposits) => {
                 let mut outcome = outcome;
                 for (number, digest) in deposits.iter().filter(|_| !is_full) {

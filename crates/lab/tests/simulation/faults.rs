@@ -138,14 +138,22 @@ impl World {
 
     fn back_up(&mut self) {
         self.directory.backups.push(self.directory.state.clone());
-        self.nodes
-            .iter_mut()
-            .for_each(|node| node.backups.push(Disk { is_from_backup: true, ..node.disk.clone() }));
+        self.nodes.iter_mut().for_each(|node| {
+            node.backups.push(Disk {
+                is_from_backup: true,
+                tip: node.tip.clone(),
+                ..node.disk.clone()
+            })
+        });
     }
 
     fn put_disk(&mut self, node: NodeId, disk: Disk) {
         let lab = self.nodes[node].lab;
         self.stop_for_a_while(node, false);
+        if self.random.random_bool(0.2) {
+            trace!(self, "fault: the whole machine of node {node} goes back");
+            (self.nodes[node].tip, self.promises[lab].has_lost_a_tip) = (disk.tip.clone(), true);
+        }
         (self.nodes[node].disk, self.promises[lab].has_lost_a_disk) = (disk, true);
         self.promises[lab].lost_ledgers.insert(node);
         self.drop_lost_promises(lab);

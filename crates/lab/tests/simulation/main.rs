@@ -30,6 +30,7 @@ mod recovery;
 mod search_links;
 mod set_aside;
 mod tails;
+mod tips;
 mod two_histories;
 mod unlisted_node;
 mod witnesses;
@@ -122,6 +123,7 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
         for what in [
             "receipts",
             "withdrawals",
+            "withdrawals by number after a restore",
             "departures",
             "confirmed lists",
             "blocks",

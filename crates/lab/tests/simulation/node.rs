@@ -65,6 +65,7 @@ pub struct Node {
     pub disk: Disk,
     pub backups: Vec<Disk>,
     pub policy_file: PolicyFile,
+    pub tip: Tip,
     /// Those that lie beside its private key.
     pub name_keys: BTreeSet<String>,
     /// What the index claims to hold, for a large one is treated differently.
@@ -92,6 +93,7 @@ impl Node {
             disk: Disk::default(),
             backups: vec![Disk::default()],
             policy_file: PolicyFile::default(),
+            tip: Tip::default(),
             name_keys: BTreeSet::new(),
             spectra: 0,
             is_disk_full: false,
@@ -130,6 +132,7 @@ impl World {
             peers: node.peers.len(),
             author: format!("{id}-{}", node.run),
             decisions: decisions.clone(),
+            tip: node.tip.clone(),
             facts: node.disk.ledger.clone(),
             is_ledger_whole: node.disk.is_ledger_whole,
             files: node.disk.files.keys().copied().collect(),
@@ -209,6 +212,8 @@ impl World {
         let actions = running.machine.handle(event, now);
         let has_new_lease = running.machine.lease() != lease;
         let status = running.machine.status();
+        let vouches =
+            status.vouches_for.filter(|_| status.vouches_for != running.status.vouches_for);
         let has_changed = std::mem::replace(&mut running.status, status) != running.status;
         running.check_grace_periods(now.monotonic);
         if has_changed || !is_routine && self.random.random_ratio(1, 8) {
@@ -249,12 +254,21 @@ impl World {
                 withdrawn.iter().flatten().all(|it| running.machine.is_withdrawn(it));
             assert!(has_withdrawals, "a node ignores a withdrawal that it heard");
         }
+        vouches.into_iter().for_each(|eras| self.vouch(id, eras));
         if has_changed {
             self.update_uplink(id);
         }
         if has_changed || has_new_lease {
             self.review_held(id);
         }
+    }
+
+    fn vouch(&mut self, id: NodeId, [since, era]: [Era; 2]) {
+        let labs = vec![spectra::LabId(self.nodes[id].lab as u32)];
+        let serve = move |world: &mut World| {
+            world.directory.state.apply(directory::Command::Vouch { since, era, labs })
+        };
+        self.call_directory(Host::Node(id), serve, |_, _| ());
     }
 
     /// A real node is told of each record of a loss, and asks while one is open.

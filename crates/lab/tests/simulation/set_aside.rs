@@ -35,7 +35,7 @@ fn a_log_without_its_ledger_keeps_the_lab_damaged_until_the_curator_decides() {
         world.save([1, 2]);
         let mut disks = world.copy_disks();
         for disk in &mut disks {
-            (disk.ledger, disk.synced_ledger, disk.is_ledger_whole) = Default::default();
+            (disk.ledger, disk.synced_ledger, disk.is_ledger_whole, disk.tip) = Default::default();
         }
         world.go_back(EMPTY, Some(disks));
         world.start_lab();

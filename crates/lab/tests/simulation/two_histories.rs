@@ -43,11 +43,25 @@ impl World {
     }
 
     pub fn copy_disks(&self) -> Vec<Disk> {
-        self.nodes.iter().map(|node| Disk { is_from_backup: true, ..node.disk.clone() }).collect()
+        self.nodes
+            .iter()
+            .map(|node| Disk { is_from_backup: true, tip: node.tip.clone(), ..node.disk.clone() })
+            .collect()
     }
 
-    /// The lab's nodes stay stopped.
+    /// The lab's whole machines go back to the `disks`. Its nodes stay stopped.
     pub fn go_back(&mut self, backup: usize, disks: Option<Vec<Disk>>) {
+        self.promises[0].has_lost_a_tip |= disks.is_some();
+        (0..self.nodes.len()).for_each(|node| self.stop_node(node, false));
+        self.nodes
+            .iter_mut()
+            .zip(disks.iter().flatten())
+            .for_each(|(it, disk)| it.tip = disk.tip.clone());
+        self.go_back_with_tips(backup, disks);
+    }
+
+    /// Likewise, but only each `data_dir` goes back.
+    pub fn go_back_with_tips(&mut self, backup: usize, disks: Option<Vec<Disk>>) {
         (0..self.nodes.len()).for_each(|node| self.stop_node(node, false));
         self.promises[0].has_lost_a_disk |= disks.is_some();
         self.nodes

@@ -29,8 +29,8 @@ fn a_node_that_was_taken_out_of_peers_vouches_for_no_corrected_context() {
             assert!(!is_old || machine.lease().contexts_heard.is_none());
             world.run_for(ms(20));
         }
-        // Only the other node's key opens the directory's copy.
-        assert!(world.nodes[1].running.as_ref().unwrap().machine.has_lost_context(&digest(1)));
+        let machine = &world.nodes[1].running.as_ref().unwrap().machine;
+        assert_eq!(machine.context_of(&digest(1)).unwrap().context, corrected);
     }
 }
 

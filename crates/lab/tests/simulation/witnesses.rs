@@ -33,7 +33,7 @@ pub struct Witnesses {
 }
 
 /// A directory keeps no loss until it has one.
-fn give_seal_key(state: &mut directory::State) {
+pub fn give_seal_key(state: &mut directory::State) {
     state.apply(Command::SetSealKey(postcard::from_bytes(&[0; 32]).unwrap())).unwrap();
 }
 
@@ -114,6 +114,9 @@ impl World {
         let serve = move |world: &mut World| {
             give_seal_key(&mut world.directory.state);
             let reply = world.judge(&asked, true);
+            if reply.iter().any(|(_, mark)| *mark == LossMark::Found) {
+                world.promises[lab.0 as usize].unreported.clear();
+            }
             let is_judged = reply.iter().all(|(_, mark)| *mark != LossMark::Suspected);
             let unjudged = DirectoryError::Unavailable("it cannot compare yet".into());
             is_judged.then(|| Losses::from_iter(reply)).ok_or(unjudged)

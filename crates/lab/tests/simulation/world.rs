@@ -70,6 +70,7 @@ pub struct World {
     pub cuts: BTreeMap<(Host, Host), Instant>,
     /// The share of messages and of disk operations that take seconds.
     pub slow_share: f64,
+    pub has_been_slow: bool,
     pub tally: Tally,
     pub is_traced: bool,
     tasks: BTreeMap<(Instant, u64), (Process, Task)>,
@@ -96,8 +97,10 @@ impl World {
             nodes.extend(ids.iter().map(|&id| Node::new(lab, peers_of(id), now)));
             labs.push(ids);
         }
+        let slow_share = *[0.0, 0.0, 0.01, 0.05].choose(&mut random).unwrap();
         World {
-            slow_share: *[0.0, 0.0, 0.01, 0.05].choose(&mut random).unwrap(),
+            slow_share,
+            has_been_slow: slow_share > 0.0,
             random,
             began: now,
             now,

@@ -54,7 +54,12 @@ impl Comparison {
         let (ledger, SyncMessage { summary: theirs, is_hurried, .. }) =
             (services.inventory.ledger(), theirs);
         let mut answer = SyncMessage::of(ledger, services.standing(), Some(&theirs));
-        answer.holds_unsettled = services.inventory.holds_unsettled();
+        let Services { inventory, reconciler, loss_reporter, .. } = &*services;
+        answer.holds_unsettled = match reconciler.is_reconciled() {
+            true => inventory.holds_unsettled(),
+            // Only a peer or an operator ends a dispute.
+            false => reconciler.dispute().is_none() && loss_reporter.suspects_a_loss(inventory),
+        };
         Comparison { theirs, answer, saved: (!is_hurried).then(|| services.saver.ticket(ledger)) }
     }
 

@@ -179,6 +179,9 @@ impl ContextChange {
                         .filter(|era| mirror.written_in(&new.digest) == Some(*era))
                     {
                         Some(era) => {
+                            if matches!(self.subject, ContextOf::Deposit(..)) {
+                                services.tip.note_correction(new.digest, new.version);
+                            }
                             let confirmation =
                                 Confirmation::begin(Needed::Contexts, services, turn);
                             Stage::Confirming(new.clone(), era, confirmation)

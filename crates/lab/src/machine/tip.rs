@@ -1,0 +1,101 @@
+//! The *tip*: what the lab is known to have confirmed, in few bytes. A node keeps it beside its key, so
+//! it outlasts a `data_dir` that goes back together with the directory. The node then
+//! [reports what is lost](super::loss_reporter).
+//!
+//! A curator is told that something is safe only once the tip has it, unless that cannot be written.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use directory::ContextVersion;
+use library::Digest;
+use spectra::History;
+
+use super::ledger::Ledger;
+use super::protocol::{Action, Tip};
+use super::rounds::{Rounds, Ticket};
+use super::turn::Turn;
+
+/// Keeps the tip's file up to date.
+pub struct TipKeeper {
+    written: Tip,
+    corrections: BTreeMap<Digest, ContextVersion>,
+    /// The ledger's published deposits, retirements and count of withdrawals at the latest look.
+    seen: Option<(History, Arc<[u32]>, usize)>,
+    writes: Rounds,
+    is_writing: bool,
+    has_failed: bool,
+}
+
+impl TipKeeper {
+    pub fn new(found: Tip) -> TipKeeper {
+        let corrections = found.corrections.iter().copied().collect();
+        let (seen, writes, is_writing, has_failed) = Default::default();
+        TipKeeper { written: found, corrections, seen, writes, is_writing, has_failed }
+    }
+
+    pub fn note_correction(&mut self, digest: Digest, version: ContextVersion) {
+        self.corrections.insert(digest, version);
+        self.seen = None;
+    }
+
+    /// For the write after which the tip has all that the ledger has now.
+    pub fn ticket(&mut self) -> Ticket {
+        self.writes.ask()
+    }
+
+    pub fn is_over(&self, ticket: Ticket) -> bool {
+        self.writes.outcome(ticket).is_some()
+    }
+
+    /// Only for a ledger that agrees with a confirmed directory, and has made good the earlier tip or
+    /// reported what it lacks of that.
+    pub fn step(&mut self, ledger: &Ledger, turn: &mut Turn) {
+        if self.is_writing {
+            return;
+        }
+        let is_awaited = self.writes.is_awaited();
+        let published = ledger.history_at(ledger.published()).expect("it is within the ledger");
+        let is_seen = self.seen.as_ref().is_some_and(|(history, retired, withdrawn)| {
+            (*history, *withdrawn) == (published, ledger.withdrawn().len())
+                && Arc::ptr_eq(retired, ledger.retired())
+        });
+        if is_seen && !is_awaited {
+            return;
+        }
+        self.seen = Some((published, ledger.retired().clone(), ledger.withdrawn().len()));
+        self.corrections.retain(|digest, _| !ledger.is_withdrawn(digest));
+        let is_withdrawn = |number: &u32| {
+            *number <= published.deposits
+                && ledger.record(*number).is_some_and(|it| ledger.is_withdrawn(&it.digest))
+        };
+        let tip = Tip {
+            published,
+            withdrawn: ledger.retired().iter().copied().filter(is_withdrawn).collect(),
+            corrections: self.corrections.iter().map(|(digest, it)| (*digest, *it)).collect(),
+        };
+        self.writes.begin();
+        if tip != self.written || self.has_failed && is_awaited {
+            (self.written, self.is_writing) = (tip.clone(), true);
+            turn.act(Action::SaveTip(tip));
+        } else {
+            self.writes.end(true);
+            if is_awaited {
+                turn.wake_at = Some(turn.now.monotonic);
+            }
+        }
+    }
+
+    pub fn on_saved(&mut self, outcome: Result<(), String>) {
+        assert!(std::mem::take(&mut self.is_writing), "only a write that began can end");
+        self.writes.end(outcome.is_ok());
+        let had_failed = std::mem::replace(&mut self.has_failed, outcome.is_err());
+        if let (Err(error), false) = (outcome, had_failed) {
+            tracing::warn!(
+                error,
+                "cannot save the lab's tip, so a restore of both `data_dir` and the directory may go \
+                 unnoticed; set `policy_file` to a place outside `data_dir` that the node can write"
+            );
+        }
+    }
+}

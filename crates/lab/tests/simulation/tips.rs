@@ -1,0 +1,96 @@
+//! Scenes in which a lab's `data_dir` goes back with the directory, and no gateway has seen anything.
+
+use directory::{Losses, Sighting};
+use spectra::LabId;
+use spectramesh_lab::machine::Health;
+
+use crate::files::digest;
+use crate::two_histories::{EMPTY, worlds};
+use crate::world::{World, ms};
+
+impl World {
+    fn open_losses(&self) -> Vec<Sighting> {
+        let losses = Losses::from_iter(self.directory.state.losses_of(LabId(0)));
+        losses.open().map(|loss| loss.what).collect()
+    }
+
+    /// File 1 is saved, and all that is done `afterwards` is lost.
+    fn lose(&mut self, afterwards: fn(&mut World)) {
+        self.save([1]);
+        let (backup, earlier) = self.back_up_all();
+        afterwards(self);
+        self.go_back_with_tips(backup, earlier);
+        (0..self.nodes.len()).for_each(|node| self.start_node(node));
+        self.run_until(|world| world.directory.page(0).unwrap().is_confirmed);
+    }
+}
+
+#[test]
+fn a_lost_deposit_is_on_record_before_the_lab_is_confirmed_even_if_one_tip_has_it() {
+    for mut world in worlds() {
+        world.lose(|world| {
+            world.deposit(0, digest(2));
+            world.run_until(|world| world.promises[0].receipts.len() == 2);
+            for node in 1..world.nodes.len() {
+                world.stop_node(node, false);
+                world.nodes[node].tip = Default::default();
+            }
+        });
+        assert!(matches!(world.open_losses()[..], [Sighting::Deposits(it)] if it.deposits == 2));
+        world.run_for(ms(5000));
+        assert_eq!(world.first_machine().status().health, Health::Damaged);
+        world.await_recovery();
+    }
+}
+
+#[test]
+fn a_lost_withdrawal_is_on_record_before_the_lab_is_confirmed() {
+    for mut world in worlds() {
+        world.lose(|world| {
+            world.promises[0].asked_to_withdraw.insert(digest(1));
+            world.withdraw_number(1, None);
+        });
+        assert_eq!(world.open_losses(), [Sighting::Removal(1)]);
+    }
+}
+
+#[test]
+fn no_node_answers_by_a_context_whose_correction_is_lost() {
+    for mut world in worlds() {
+        world.lose(|world| drop(world.give_first_deposit("mouse")));
+        for _ in 0..1000 {
+            let mut running = world.nodes.iter().flat_map(|node| &node.running);
+            assert!(running.all(|it| it.machine.lease().contexts_heard.is_none()));
+            world.run_for(ms(10));
+        }
+        world.give_first_deposit("human");
+        assert!(world.first_machine().lease().contexts_heard.is_some());
+    }
+}
+
+#[test]
+fn a_lone_node_gives_its_files_the_numbers_that_its_tip_proves() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 1) {
+        world.save([1, 2]);
+        let mut disks = world.copy_disks();
+        (disks[0].ledger, disks[0].synced_ledger, disks[0].is_ledger_whole) = Default::default();
+        world.go_back_with_tips(EMPTY, Some(disks));
+        world.start_lab();
+        assert_eq!(world.directory.present_history(0), [1, 2].map(digest));
+        assert_eq!(world.first_machine().status().health, Health::Sound);
+    }
+}
+
+#[test]
+fn a_node_that_kept_running_vouches_only_with_all_but_one_of_its_lab() {
+    for restarted in 0..=3 {
+        for mut world in worlds().filter(|world| world.nodes.len() >= restarted) {
+            (0..restarted).for_each(|node| world.stop_node(node, false));
+            world.directory.begin_era();
+            world.run_for(ms(5000));
+            world.start_lab();
+            let is_sure = world.directory.state.numbers_in_doubt(LabId(0)).is_none();
+            assert_eq!(is_sure, restarted < world.nodes.len().min(2));
+        }
+    }
+}
