@@ -1,23 +1,28 @@
 # K34: A revoked replica still knows the key that seals revocations
 
-It was found by the review of [F55](F55-false-revocations-at-a-start.md). It is open.
+It was found by the review of [F55](F55-false-revocations-at-a-start.md).
 
-## How it shows
+## How it showed
 
-Revocations are sealed with the same key after a replica was revoked. Whoever holds its disk and a second key that is not revoked could make a revocation up. Nobody has tried that. A node that reaches only that replica also believes it.
+Revocations were sealed with the same key after a replica was revoked. Whoever held its disk and a second key that was not revoked could make a revocation up.
 
-## Suspected cause
+## Fix
 
-The key is made once, and never changed.
+From level 17 on, `revoke-certificate` adds a key if the certificate is a replica's, or is unknown. Later records are handed out once for each key, nodes keep all those seals, and a directory checks only that of its newest key.
+The replicas break their links with the revoked one before the key goes into the log. After a restore, the administrator repeats the command, and so adds a key once the keepers have handed over.
 
-## Leads
-
-A new key alone is no cure. A backup from before the revocation has only the old key, and must take back later records. If the old key vouches for the new one, the thief can have it vouch for one of their own.
-That backup has no secret that the thief lacks, so no seal can tell the two apart.
-
-That does not show that there is no cure. [Keepers](../keepers.md) give the backup a second source: it could take a new key only from half of them, and the old key could count only for records from before the change.
-A directory that has not been restored could refuse the old key at once. But the new key would have to reach the backup without keepers or the thief reading it, so seals would have to become signatures. Nobody has built this.
+| Option | Verdict |
+|---|---|
+| A new key alone | An earlier backup could take nothing back, and removals would be undone |
+| The old key vouches for the new | The thief can have it vouch for another |
+| Cut the seal into four parts, one for each key | No format changes, but a backup from before the fourth revocation takes nothing back, and moving five replicas makes five |
+| **The record once for each key** | Chosen. No message changes, and a lab of 0.4.0 keeps one of the seals |
 
 ## Tests
 
-`a_revoked_replica_does_not_know_the_key_of_later_revocations` in `crates/directory/src/tests/false_revocations.rs` is expected to fail.
+`a_revoked_replica_makes_up_no_revocation_and_every_backup_takes_the_true_ones_back`.
+
+## What is left
+
+A backup from before the revocation has no secret that the thief lacks, which is [a limit](../../docs/reference/inherent-limits.md#keys-and-invitations).
+A notice has only the first key's seal, so a keeper that has heard a removal by that alone cannot give it back to a directory with further keys. It does not count as having saved it either.

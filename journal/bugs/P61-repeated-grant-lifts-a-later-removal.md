@@ -1,25 +1,27 @@
 # P61: Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence
 
-An independent tester of the operator's tools found it. It is open, and no fix has been tried.
+An independent tester of the operator's tools found it.
 
-**Promise.** REMOVE-4: "Every removal outlasts any restore that leaves one record of it." BACKUP-5: "Any old backup of the administrator's folder works."
+## How it showed
 
-**How it shows.** After the directory's backup: `add-to-group`, `reinstate-lab`, and later `remove-from-group`, `suspend-lab` (exit 0). The directory is restored,
-and both removals come back. Step 2 of "Restoring a backup" in `docs/design/directory.md` then lifts them, in either of two ways:
+After the directory's backup came `add-to-group` and `reinstate-lab`, and later `remove-from-group` and `suspend-lab`. The directory was restored, and both removals came back.
+The operator repeated the grants, as the guide says, from a log that lacked the removals. The removed researcher got hits again, and the suspended lab was searched.
 
-1. (`--skip`) The operator repeats only the grants, since the guide says that repeating removals "matters only if" no node heard of them. That is false after a repeated grant.
-2. (default) The administrator's folder is restored too, from between the grants and the removals. The operator repeats all that its log has.
+## Cause
 
-No command warns. The removed researcher gets hits from a lab that is open to that group alone, and the suspended lab is searched.
+The directory took a repeated grant for a new act, and lifted every exclusion in force.
 
-**How often.** 2 of 2 for each way. The control, which repeats the whole log, passed 2 of 2.
+## Fix
 
-**Cause.** Mostly the guide: the code takes the repeat for a new, explicit act. `set_excluded` in `crates/directory/src/state/revocations.rs` lifts every exclusion
-in force, also one that a keeper has just given back. `Task::AddToGroup` and `Task::ReinstateLab` in `crates/cli/src/commands/admin.rs` do not say that they end
-a removal which came back after the restore.
+A replica refuses a grant that would lift an exclusion which was recorded after its own era had ended, since only a restore does that (`directory/state/amendment.rs`). That covers a revoked researcher too. `--lift` ends the exclusion by name first.
+The log leaves that flag out, or a repeat after the next restore would lift a removal that is later still.
 
-**0.3.0** was not tried.
+We first wanted to let a repeat of the removal clear the way, which needs no flag. But a log with a grant, a removal and a grant would then lift a second removal that it lacks.
 
 ## Tests
 
-The probe `repeated_grant_lifts_a_later_removal` is expected to fail, and its control to pass.
+`a_grant_undoes_no_removal_that_came_back_after_a_restore`, and the probe `repeated_grant_lifts_a_later_removal`.
+
+## Cost
+
+Whoever wants to end such a removal needs the flag, even long after the restore.

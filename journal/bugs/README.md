@@ -15,10 +15,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | G39 | [A few schedules of the simulation lose a reading or give an inexact answer](G39-rare-schedules-lose-a-reading.md) |
 | G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |
 | V22 | [An old lab far from the directory again needs over five seconds after a restart](V22-old-far-lab-restarts-too-slowly-again.md) |
-| V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
 | G34 | [A deposit whose withdrawal is lost everywhere is counted, but not searched](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
-| P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
@@ -27,8 +25,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | X47 | [A replacement stays synthetic although its SDRF file says `not synthetic`](X47-replacement-stays-synthetic-against-its-sheet.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
-| K85 | [Most tokens that a large sheet replaces go on working at a cut-off gateway](K85-large-sheet-misses-a-cut-off-gateway.md) |
-| K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
@@ -795,6 +791,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | P71 | [`join` wrote over a restored key if the folder had no `node.toml`](P71-join-overwrites-a-restored-key.md) |
 | P81 | [`join` called a folder with a damaged `authority.pem` another node's](P81-join-calls-a-damaged-folder-another-nodes.md) |
+| K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
+| K85 | [Most tokens that a large sheet replaces go on working at a cut-off gateway](K85-large-sheet-misses-a-cut-off-gateway.md) |
+| V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |
+| P61 | [Repeating `admin log` after a restore, as the guide says, undoes confirmed removals in silence](P61-repeated-grant-lifts-a-later-removal.md) |
 | G24 | [A node that was taken out of `peers`, and reaches no directory, answers with an old context](G24-cut-off-node-vouches-for-an-old-context.md) |
 | P14 | [A node's earlier key can stay live](P14-earlier-key-of-a-node-stays-live.md) |
 | P80 | [A repeated `join` exits with 0 although the old key's revocation is not confirmed](P80-repeated-join-forgets-its-warning.md) |

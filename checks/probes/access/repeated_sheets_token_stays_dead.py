@@ -1,7 +1,7 @@
 """directory.md, on restores: "Repeat `add-researchers` with the same file of tokens, and those work again."
 
 After the backup bo is added alone, and a sheet with --replace later renews his token. After a restore both commands are repeated in their order. The token
-in the sheet's file, which bo holds, must work. With `control` bo was added before the backup."""
+in the sheet's file, which bo holds, must work, or else the sheet must fail and name him. With `control` bo was added before the backup."""
 import csv
 import sys
 import time
@@ -29,4 +29,4 @@ with founded(OperatedMesh) as mesh:
     done = mesh.run("admin", *sheet)
     does_work = within(12, works)
     print(f"the sheet exits with {done.returncode}: {done.stdout}{done.stderr}its token works: {does_work}")
-    sys.exit(not does_work)
+    sys.exit(not (done.returncode == 0 if does_work else done.returncode == 1 and "(bo)" in done.stderr and not CONTROL))

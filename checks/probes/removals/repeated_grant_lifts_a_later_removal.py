@@ -2,7 +2,8 @@
 
 After the directory's backup, a researcher joins a group, and a lab is reinstated. The administrator's folder is backed up. Then the researcher
 is removed, and the lab suspended, each with exit 0. Both backups are restored, and all that `admin log` has is repeated, as directory.md says.
-`control` leaves the administrator's folder alone. `--skip` does too, and leaves out the removals, whose repetition "matters only if" no node heard."""
+`control` leaves the administrator's folder alone. `--skip` does too, and leaves out the removals, whose repetition "matters only if" no node heard.
+Afterwards, `--lift` must end both removals."""
 import json
 import shutil
 import sys
@@ -10,7 +11,7 @@ import time
 
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
-from checks.harness.verdict import need, until
+from checks.harness.verdict import need, until, within
 
 with founded(OperatedMesh) as mesh:
     for number, lab in enumerate(("hill", "lake"), 1):
@@ -39,4 +40,8 @@ with founded(OperatedMesh) as mesh:
             print(act["command"], done.returncode, done.stdout.strip(), done.stderr.strip())
     time.sleep(11)
     print(answer := mesh.search([1, 2]))
-    sys.exit(any(answer[2].values()))
+    if any(answer[2].values()):
+        sys.exit(1)
+    mesh.admin("add-to-group", "consortium", "ada", "--lift")
+    mesh.admin("reinstate-lab", "lake", "--lift")
+    sys.exit(not within(12, lambda: all(mesh.search([1, 2])[2].values())))

@@ -41,10 +41,15 @@ impl AdminFolder {
         }
         self.remember(revoked);
         let certified = self.all_certified().unwrap_or_default();
-        let is_known = |serial: u64| {
-            what.parse() != Ok(serial)
-                || certified.iter().chain(&running).any(|it| it.serial == serial)
-        };
+        // A key that nobody here knows may be a replica's.
+        let role_of = |serial| certified.iter().chain(&running).find(|it| it.serial == serial);
+        if serials.iter().any(|it| role_of(*it).is_none_or(|node| node.role == Role::Directory)) {
+            self.directory().await?.add_seal_key().await.context(
+                "it is revoked, but a replica's disk still has the key that seals revocations; \
+                 repeat this command",
+            )?;
+        }
+        let is_known = |serial: u64| what.parse() != Ok(serial) || role_of(serial).is_some();
         Ok(serials.into_iter().map(|serial| (serial, is_known(serial))).collect())
     }
 

@@ -98,6 +98,7 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
                 if resumes_at.is_some() {
                     continue;
                 }
+                held.missed.note_caught_up(heard.cursor);
                 let listed = std::mem::take(&mut listed);
                 // A node that knows of a later level gives that back.
                 if endpoint.level().heard() < endpoint.build().versions.oldest {

@@ -120,6 +120,11 @@ impl Eras {
         self.ended.get(&era).copied()
     }
 
+    /// Whether the stamp's era was over by that revision, or is none of this history's.
+    pub fn had_ended(&self, stamp: Stamp, revision: u64) -> bool {
+        self.have_lost(Cursor { era: stamp.era, revision, entry: None })
+    }
+
     pub fn ended(&self) -> impl Iterator<Item = Era> {
         self.ended.keys().copied()
     }

@@ -12,6 +12,7 @@ use spectra::LabId;
 use tokio::sync::watch;
 
 use crate::keepers::Word;
+use crate::missed_removals::MissedRemovals;
 use crate::revocation::{Seal, expiry_of, in_force, level_of};
 use crate::storage::file;
 use crate::{
@@ -29,6 +30,7 @@ pub struct HeldRevocations {
     /// What the node can say as a keeper.
     pub(crate) word: watch::Sender<Word>,
     enforcer: OnceLock<Enforcer>,
+    pub(crate) missed: MissedRemovals,
 }
 
 type Enforcer = Box<dyn Fn(&HeldRevocations, &[&Revocation]) + Send + Sync>;
@@ -36,6 +38,8 @@ type Enforcer = Box<dyn Fn(&HeldRevocations, &[&Revocation]) + Send + Sync>;
 #[derive(Default)]
 struct KnownSeals {
     seals: BTreeMap<Revocation, Seal>,
+    /// Those of the directory's further keys. Since level 17.
+    further_seals: BTreeMap<Revocation, BTreeSet<Seal>>,
     /// Whom the node turned away after its last hearing. It has no seals, and is never given back.
     heard: Revoked,
     /// See [`Word::saved`], which this becomes once it is on the disk.
@@ -60,11 +64,13 @@ impl HeldRevocations {
         let seals = file::take_record(&mut records);
         let heard = file::take_record(&mut records).unwrap_or_default();
         let whole_up_to = file::take_record(&mut records).unwrap_or_default();
+        let further_seals = file::take_record(&mut records).unwrap_or_default();
         if seals.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
         let contents = KnownSeals {
             seals: seals.unwrap_or_default(),
+            further_seals,
             heard,
             whole_up_to,
             ..KnownSeals::default()
@@ -75,8 +81,14 @@ impl HeldRevocations {
         let hearing = Hearing::new(endpoint, replicas);
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
         let word = watch::Sender::new(Word { saved: whole_up_to, ..Word::default() });
-        let held =
-            Arc::new(HeldRevocations { endpoint, path, contents, word, enforcer: OnceLock::new() });
+        let held = Arc::new(HeldRevocations {
+            endpoint,
+            path,
+            contents,
+            word,
+            enforcer: OnceLock::new(),
+            missed: MissedRemovals::default(),
+        });
         let saver = held.clone();
         hearing.before_serving(move || saver.clone().save_what_was_heard());
         Ok(held)
@@ -121,6 +133,7 @@ impl HeldRevocations {
             return false;
         }
         tracing::info!(new = new.len(), "heard of revocations");
+        self.missed.note_arrived(heard);
         contents.is_unsaved = true;
         self.endpoint.shut_out(contents.shut_out());
         self.endpoint.level().hear(level_of(&contents.seals));
@@ -178,6 +191,19 @@ impl HeldRevocations {
         contents.is_unsaved |= contents.seals.len() < before;
     }
 
+    /// A notice of that revision names the removal before it by this seal.
+    pub(crate) fn expect(&self, previous: Seal, notice: (Era, u64)) {
+        let contents = self.contents();
+        if !contents.seals.values().any(|held| *held == previous) {
+            self.missed.note(previous, notice);
+        }
+    }
+
+    /// Whether the node knows that removals have passed it by.
+    pub fn has_missed_removals(&self) -> bool {
+        self.missed.is_any_overdue()
+    }
+
     /// Whether the token of this hash has been revoked or replaced.
     pub fn has_token(&self, hash: [u8; 32]) -> bool {
         self.contents().seals.contains_key(&Revocation::Token(hash))
@@ -210,9 +236,13 @@ impl HeldRevocations {
     /// Those that `listed` lacks. Liftings come first, so that no lifted exclusion takes effect.
     pub(crate) fn missing_from(&self, listed: &[SealedRevocation]) -> Vec<SealedRevocation> {
         let listed: BTreeSet<_> = listed.iter().map(|sealed| &sealed.revocation).collect();
-        let seals = &self.contents().seals;
+        let KnownSeals { seals, further_seals, .. } = &*self.contents();
         let missing = seals.iter().rev().filter(|(revocation, _)| !listed.contains(revocation));
-        missing.map(|(one, &seal)| SealedRevocation { revocation: one.clone(), seal }).collect()
+        let with_each_seal = missing.flat_map(|(one, first)| {
+            let all = further_seals.get(one).into_iter().flatten().chain([first]);
+            all.map(|&seal| SealedRevocation { revocation: one.clone(), seal })
+        });
+        with_each_seal.collect()
     }
 
     /// Neither a failure nor a disk that hangs stops anything, since the directory has it all.
@@ -237,8 +267,9 @@ impl HeldRevocations {
             file::push_record(&mut bytes, &contents.seals);
             file::push_record(&mut bytes, &contents.heard);
             let saved = contents.whole_up_to;
-            if saved.is_some() {
-                file::push_record(&mut bytes, &saved);
+            file::push_record(&mut bytes, &saved);
+            if !contents.further_seals.is_empty() {
+                file::push_record(&mut bytes, &contents.further_seals);
             }
             drop(contents);
             let written = file::replace(&self.path, &bytes);
@@ -261,7 +292,13 @@ impl HeldRevocations {
 impl KnownSeals {
     /// Says whether anything changed.
     fn insert(&mut self, SealedRevocation { revocation, seal }: &SealedRevocation) -> bool {
-        self.seals.insert(revocation.clone(), *seal) != Some(*seal)
+        match self.seals.get(revocation) {
+            Some(first) if first == seal => false,
+            Some(first) if first.key_id == seal.key_id => {
+                self.further_seals.entry(revocation.clone()).or_default().insert(*seal)
+            }
+            _ => self.seals.insert(revocation.clone(), *seal) != Some(*seal),
+        }
     }
 
     fn shut_out(&self) -> Revoked {

@@ -68,10 +68,14 @@ async fn listen(endpoint: &Endpoint, held: &Arc<HeldRevocations>, board: &Notice
         let (own, era) = (held.word.borrow().clone(), posted.notice.era());
         match &posted.notice {
             _ if era != own.era && eras.contains(&era) => {}
-            Notice::Removals { records, .. } => {
-                if held.merge(records) && era != own.era {
+            Notice::Removals { records, revision, previous, .. } => {
+                if !held.merge(records) {
+                    continue;
+                }
+                if era != own.era {
                     held.note_strays();
                 }
+                previous.inspect(|previous| held.expect(*previous, (era, *revision)));
                 let held = held.clone();
                 tokio::spawn(async move { held.save().await });
             }

@@ -18,6 +18,7 @@ mod held;
 pub mod keepers;
 mod keeping;
 mod loss;
+mod missed_removals;
 mod notice;
 mod notice_board;
 mod numbering;

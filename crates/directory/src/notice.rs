@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use crate::keepers::{Word, is_keeper};
+use crate::revocation::Seal;
 use crate::{DirectoryError, Era, SealedRevocation, extend_running_hash};
 
 /// Retirements have no tag, and no lab's id begins with these bytes.
@@ -22,6 +23,10 @@ pub enum Notice {
         era: Era,
         revision: u64,
         records: Vec<SealedRevocation>,
+        /// From level 17 on, the seal of the last removal before this stretch. It is sent after the
+        /// notice, where a lab of 0.4.0 passes it on unread.
+        #[serde(skip)]
+        previous: Option<Seal>,
     },
     /// This era waits for its keepers.
     Closed(Era),
@@ -102,6 +107,9 @@ impl Notice {
     pub(crate) fn sign(&self, own: &Endpoint) -> Result<Vec<u8>, DirectoryError> {
         let content = match self {
             Notice::Retirements(notice) => postcard::to_stdvec(notice),
+            Notice::Removals { previous: Some(previous), .. } => {
+                postcard::to_extend(&(self, previous), TAGGED.to_vec())
+            }
             _ => postcard::to_extend(self, TAGGED.to_vec()),
         };
         let signed = own.sign(content.expect("a notice is plain data"))?;
@@ -115,10 +123,14 @@ impl Notice {
     }
 
     pub(crate) fn in_content(content: &[u8]) -> Option<Notice> {
-        match content.strip_prefix(&TAGGED) {
-            Some(tagged) => postcard::from_bytes(tagged).ok(),
-            None => postcard::from_bytes(content).ok().map(Notice::Retirements),
+        let Some(tagged) = content.strip_prefix(&TAGGED) else {
+            return postcard::from_bytes(content).ok().map(Notice::Retirements);
+        };
+        let (mut notice, rest) = postcard::take_from_bytes(tagged).ok()?;
+        if let Notice::Removals { previous, .. } = &mut notice {
+            *previous = postcard::from_bytes(rest).ok();
         }
+        Some(notice)
     }
 }
 

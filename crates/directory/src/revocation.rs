@@ -186,14 +186,15 @@ impl SealedRevocation {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seal {
-    /// Tells the key of a directory that began again on empty disks from the one before.
-    pub key_id: [u8; 8],
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seal {
+    /// That of the directory's first key. It tells one that began again on empty disks from the one before.
+    pub(crate) key_id: [u8; 8],
     code: [u8; 32],
 }
 
-/// Made once for a directory. It never leaves the replicas and their backups.
+/// A directory has one, and a further one for each replica that was revoked. Only the replicas and
+/// their backups keep them.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealKey([u8; 32]);
 
@@ -208,6 +209,13 @@ impl SealKey {
         let key_id = *id.first_chunk().expect("a hash is longer than an id");
         let seal = Seal { key_id, code: blake3::keyed_hash(&self.0, &encoded).into() };
         SealedRevocation { revocation: revocation.clone(), seal }
+    }
+
+    /// The same record under this further key.
+    pub(crate) fn seal_again(&self, first: &SealedRevocation) -> SealedRevocation {
+        let mut again = self.seal(&first.revocation);
+        again.seal.key_id = first.seal.key_id;
+        again
     }
 
     pub(crate) fn has_sealed(&self, given: &SealedRevocation) -> bool {

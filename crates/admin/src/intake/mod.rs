@@ -46,6 +46,9 @@ pub struct IntakeReport {
     pub skipped: Vec<String>,
     /// Of those who were repeated: they have been revoked, or their row now says something else.
     pub differing: Vec<String>,
+    /// Of those who were repeated: they are listed, and their token in the file was revoked without
+    /// being replaced. A repeated `add-researcher --replace` does that after a restore.
+    pub dead: Vec<String>,
     pub unread_columns: Vec<String>,
 }
 
@@ -78,11 +81,12 @@ impl AdminFolder {
         let read = directory.cursor().await?;
         let (present, spellings) = (directory.researchers().await?, given.spellings()?);
         let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
-        let is_absent = |row: &Row| {
-            !present.contains_key(&row.name)
-                && spellings.contains_key(&row.name.to_ascii_lowercase())
+        let has_a_past = |row: &Row| {
+            tokens.hash_of(&row.name).is_some()
+                || !present.contains_key(&row.name)
+                    && spellings.contains_key(&row.name.to_ascii_lowercase())
         };
-        let absentees = match folder_lacks_names || rows.iter().any(is_absent) {
+        let absentees = match folder_lacks_names || rows.iter().any(has_a_past) {
             true => directory.absentees().await?,
             false => Absentees::default(),
         };
@@ -126,6 +130,11 @@ impl AdminFolder {
                     // A token from the file may be older than these, and must not end them.
                     replaced.extend(earlier.into_iter().filter(|_| saved.is_none()));
                 }
+            }
+            let is_dead =
+                |hash: [u8; 32]| absentees.has_ended(&hash) && !absentees.was_replaced(&hash);
+            if held.is_some() && saved.is_some_and(is_dead) {
+                report.dead.push(name.clone());
             }
             let replaces = intake.taken_names == TakenNames::Replace;
             let comes_back = absence == Some(Absence::Forgotten) && (is_repeated || replaces);

@@ -17,6 +17,7 @@ use std::process::ExitCode;
 
 use admin::{ActLog, AdminFolder, Settings};
 use anyhow::Context;
+use directory::Exclusion;
 use net::Role;
 
 use crate::logging::Logging;
@@ -97,7 +98,12 @@ enum Task {
         json: bool,
     },
     /// Put researchers in a group, which labs can then allow, trust or block as a whole.
-    AddToGroup(Members),
+    AddToGroup {
+        #[command(flatten)]
+        members: Members,
+        #[command(flatten)]
+        lift: groups::Lift,
+    },
     /// Take researchers out of a group.
     ///
     /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
@@ -117,7 +123,11 @@ enum Task {
     /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
     SuspendLab(LabToRemove),
     /// End a lab's suspension.
-    ReinstateLab { name: String },
+    ReinstateLab {
+        name: String,
+        #[command(flatten)]
+        lift: groups::Lift,
+    },
     /// Do what `lab settle --accept-loss` does, for a lab whose release lacks that.
     AcceptLoss {
         name: String,
@@ -220,6 +230,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     // The registrar logs each lab that it admits.
     let is_act = !only_reads && !matches!(task, Task::Serve { .. });
+    // Whoever repeats the log after another restore must not lift a removal that is later still.
+    act.command.retain(|word| word != "--lift");
     let note = |act: &_| {
         if is_act && AdminFolder::open(&path).is_ok() {
             log::note(&log, act);
@@ -228,7 +240,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     note(&act);
     let gives_names = matches!(
         task,
-        Task::Invite(_) | Task::AddResearcher(_) | Task::AddResearchers(_) | Task::AddToGroup(_)
+        Task::Invite(_)
+            | Task::AddResearcher(_)
+            | Task::AddResearchers(_)
+            | Task::AddToGroup { .. }
     );
     let outcome = match log::refuse_tokens(&act, gives_names, &path) {
         Ok(()) => carry_out(task, &path, &mut act.subjects, &mut act.command).await,
@@ -304,7 +319,12 @@ async fn carry_out(
         Task::Researchers { json } => {
             researchers::print(directory().await?.researchers().await?, json)?
         }
-        Task::AddToGroup(Members { group, researchers }) => {
+        Task::AddToGroup { members: Members { group, researchers }, lift } => {
+            let from_group = |name: &String| Exclusion::FromGroup {
+                researcher: name.clone(),
+                group: group.clone(),
+            };
+            lift.end(&folder()?, researchers.iter().map(from_group)).await?;
             folder()?.add_to_group(&group, &researchers).await?;
             println!("Added {} to group {group}.", researchers.join(", "));
         }
@@ -323,7 +343,10 @@ async fn carry_out(
                 "Suspended {name}. `spectramesh admin reinstate-lab {name}` ends the suspension."
             );
         }
-        Task::ReinstateLab { name } => {
+        Task::ReinstateLab { name, lift } => {
+            let lab =
+                directory().await?.roster().await?.labs.into_iter().find(|lab| lab.name == name);
+            lift.end(&folder()?, lab.map(|lab| Exclusion::Suspension(lab.id))).await?;
             directory().await?.set_suspended(&name, false).await?;
             println!("Reinstated {name}.");
         }

@@ -24,7 +24,7 @@ pub enum Absence {
 }
 
 impl DirectoryClient {
-    /// It reads all changes, which a replica of any release gives. So ask only if somebody is absent.
+    /// It reads all changes, which a replica of any release gives. So ask only if it matters.
     pub async fn absentees(&self) -> Result<Absentees, DirectoryError> {
         let mut all = Delta::default();
         self.read_on(&mut all).await?;
@@ -32,6 +32,16 @@ impl DirectoryClient {
             last_tokens: all.researchers.into_iter().map(|it| (it.name, it.token_hash)).collect(),
             records: all.revocations.into_iter().map(|sealed| (sealed.revocation, ())).collect(),
         })
+    }
+
+    /// Ends these exclusions, also those that came back after a restore. It grants nothing.
+    pub async fn lift(&self, subjects: Vec<Exclusion>) -> Result<(), DirectoryError> {
+        let records = self.absentees().await?.records;
+        let lifting = |subject| {
+            let names = in_force(&records, &subject);
+            (!names.is_empty()).then_some(Revocation::Lifted(subject, names))
+        };
+        self.record_revocations(subjects.into_iter().filter_map(lifting).collect()).await
     }
 }
 
@@ -75,7 +85,7 @@ impl Absentees {
         self.records.contains_key(&Revocation::Token(*token)) || self.was_replaced(token)
     }
 
-    fn was_replaced(&self, token: &[u8; 32]) -> bool {
+    pub fn was_replaced(&self, token: &[u8; 32]) -> bool {
         self.records.contains_key(&Revocation::Replaced(*token))
     }
 }

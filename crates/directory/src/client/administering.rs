@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use super::{DirectoryClient, GIVE_UP, out_of_turn};
 use crate::protocol::{Reply, Request};
+use crate::revocation::SealKey;
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
 use crate::{
     Admission, Cursor, DirectoryError, Entrant, Exclusion, NewLab, NewResearcher,
@@ -130,7 +131,10 @@ impl DirectoryClient {
         self.record_revocations(researchers.into_iter().map(exclude).collect()).await
     }
 
-    async fn record_revocations(&self, all: Vec<Revocation>) -> Result<(), DirectoryError> {
+    pub(super) async fn record_revocations(
+        &self,
+        all: Vec<Revocation>,
+    ) -> Result<(), DirectoryError> {
         for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
             self.administer(Command::RevokeAgain(some.to_vec())).await?;
         }
@@ -175,6 +179,14 @@ impl DirectoryClient {
         serials: Vec<u64>,
     ) -> Result<(), DirectoryError> {
         self.administer(Command::RevokeName { name: name.to_owned(), below, serials }).await
+    }
+
+    /// After a replica's revocation, so that it cannot make records up. It does nothing below level 17.
+    pub async fn add_seal_key(&self) -> Result<(), DirectoryError> {
+        if self.roster().await?.level < net::Level::THIRD {
+            return Ok(());
+        }
+        self.administer(Command::AddSealKey(SealKey::fresh())).await
     }
 
     /// Records the hash of the `request` for which an invitation was used.

@@ -227,17 +227,13 @@ impl Core {
         // A node of another era gets all revocations, however they are numbered, and must not be held up.
         let is_same_era = self.machine.read().state.cursor().era == cursor.era;
         if is_same_era { self.require_sound().await } else { self.require_no_doubt() }?;
-        let (mut news, mut notices) = {
+        let (mut news, notices) = {
             let machine = self.machine.read();
             (machine.news_since(cursor, node), machine.state.all_notices_since(cursor, node.role))
         };
         news.roll_call = *roll_call.borrow();
         let child = (node.lab_id(), node.name.clone());
         news.tree = self.registry().news(&child, &query, Instant::now().into());
-        if news.is_full() {
-            // The latest come with the last page.
-            notices.retain(|notice| !notice.topic().is_removals());
-        }
         news.notices = self.sign_notices(notices)?;
         if news.has_gone_back {
             self.probation.note_loss(Instant::now().into());

@@ -44,6 +44,7 @@ impl Core {
     /// Returns once a majority has the command on disk.
     pub async fn write(self: &Arc<Core>, command: Command) -> Outcome {
         command.validate()?;
+        self.keep_secret_from_revoked(&command).await?;
         let written = async {
             let _turn = self.relayed.acquire_many(command.weight() as u32).await;
             match self.ask_leader(Lane::Bulk, PeerRequest::Propose(command)).await? {
@@ -52,6 +53,19 @@ impl Core {
             }
         };
         timeout(TIMEOUT, written).await.map_err(|_| no_majority())?
+    }
+
+    /// A replica's links otherwise outlast its revocation by a moment, in which it would get the key.
+    async fn keep_secret_from_revoked(
+        self: &Arc<Core>,
+        command: &Command,
+    ) -> Result<(), DirectoryError> {
+        if let Command::AddSealKey(_) = command {
+            self.catch_up().await?;
+            self.endpoint.shut_out(self.machine.read().state.shut_out());
+            self.check_caller(self.endpoint.identity())?;
+        }
+        Ok(())
     }
 
     /// Asks whoever leads, and again when that changes, for as long as this replica is in touch.
@@ -86,6 +100,7 @@ impl Core {
     pub async fn propose(self: &Arc<Core>, mut command: Command) -> Outcome {
         self.require_no_doubt()?;
         self.check_level_of(&command).await?;
+        self.keep_secret_from_revoked(&command).await?;
         self.machine.read().state.complete_lookup(&mut command);
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
         let turn = timeout(TIMEOUT / 2, turn).await;

@@ -207,6 +207,7 @@ impl Core {
             return Err(DirectoryError::Overtaken);
         }
         self.machine.read().state.check_spellings(&amendment)?;
+        self.machine.read().state.refuse_to_undo_returned_removal(&amendment)?;
         let liftings = self.machine.read().state.liftings_for(&amendment);
         self.obey(admin, Command::Amend { read, amendment }).await?;
         if !liftings.is_empty() {

@@ -10,7 +10,7 @@ use net::Level;
 use serde::{Deserialize, Serialize};
 
 use super::{Command, State};
-use crate::{Admission, Cursor, Entrant, Exclusion, NewResearcher, Revocation};
+use crate::{Admission, Cursor, DirectoryError, Entrant, Exclusion, NewResearcher, Revocation};
 
 /// Logs hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,17 +63,61 @@ impl State {
     /// For each exclusion that it undoes, the [lifting of this era](Revocation::lifted_in), unless
     /// that is recorded. A dismissal must be lifted by its names too, since no admission does that.
     pub(crate) fn liftings_for(&self, amendment: &Amendment) -> Vec<Revocation> {
-        let mut by_name = None;
-        let subjects = match amendment {
+        let subjects = self.exclusions_undone_by(amendment);
+        let dismissals = subjects.iter().filter(|it| matches!(it, Exclusion::Dismissal(_)));
+        let by_name = dismissals.filter_map(|subject| {
+            let names = self.revocations.in_force(subject);
+            (!names.is_empty()).then(|| Revocation::Lifted(subject.clone(), names))
+        });
+        let all = subjects.iter().map(|one| Revocation::lifted_in(self.eras.current, one.clone()));
+        // In this order, or the dismissal would be enforced again, against the new token.
+        by_name.chain(all).filter(|lifting| !self.holds(lifting)).collect()
+    }
+
+    /// After a restore, the administrator repeats the lost commands. A removal that has come back by
+    /// itself may be later than the grant that is being repeated.
+    pub(crate) fn refuse_to_undo_returned_removal(
+        &self,
+        amendment: &Amendment,
+    ) -> Result<(), DirectoryError> {
+        let has_returned = |subject: &Exclusion| {
+            self.revocations.in_force(subject).into_iter().any(|name| {
+                let noted =
+                    self.revocations.revision_of(&Revocation::Excluded(subject.clone(), name));
+                noted.is_some_and(|noted| self.eras.had_ended(name, noted))
+            })
+        };
+        let (what, command) =
+            match self.exclusions_undone_by(amendment).into_iter().find(has_returned) {
+                None => return Ok(()),
+                Some(Exclusion::Suspension(id)) => {
+                    let lab = &self.labs[&id].name;
+                    (format!("the suspension of {lab}"), format!("reinstate-lab {lab}"))
+                }
+                Some(Exclusion::FromGroup { researcher, group }) => (
+                    format!("the removal of {researcher} from group {group}"),
+                    format!("add-to-group {group} {researcher}"),
+                ),
+                Some(Exclusion::Dismissal(name)) => (
+                    format!("the revocation of {name}"),
+                    format!("add-researcher {name} --replace"),
+                ),
+            };
+        Err(DirectoryError::Invalid(format!(
+            "{what} came back after a restore of the directory, and was not undone since, so it \
+             stands. If you are repeating an earlier command, leave that one out. To end it now, run \
+             `spectramesh admin {command} --lift`"
+        )))
+    }
+
+    fn exclusions_undone_by(&self, amendment: &Amendment) -> Vec<Exclusion> {
+        match amendment {
             // A late copy, whose token has been revoked since, lifts nothing. Nor does any sheet.
             Amendment::AdmitResearcher(Admission { researcher, is_same_person: true, .. })
                 if self.level() >= Level::SECOND
                     && !self.holds(&Revocation::Token(researcher.token_hash)) =>
             {
-                let subject = Exclusion::Dismissal(researcher.name.clone());
-                let names = self.revocations.in_force(&subject);
-                by_name = (!names.is_empty()).then(|| Revocation::Lifted(subject.clone(), names));
-                vec![subject]
+                vec![Exclusion::Dismissal(researcher.name.clone())]
             }
             Amendment::SetGroup { group, researchers, is_member: true } => (researchers.iter())
                 .map(|name| Exclusion::FromGroup { researcher: name.clone(), group: group.clone() })
@@ -85,10 +129,7 @@ impl State {
                 all.iter().flat_map(exclusions_from_groups).collect()
             }
             _ => Vec::new(),
-        };
-        let all = subjects.into_iter().map(|one| Revocation::lifted_in(self.eras.current, one));
-        // In this order, or the dismissal would be enforced again, against the new token.
-        by_name.into_iter().chain(all).filter(|lifting| !self.holds(lifting)).collect()
+        }
     }
 
     /// Whether it would reverse something that was done after `read`. Its own first copy is no such

@@ -98,6 +98,8 @@ pub enum Command {
         era: Era,
         labs: Vec<LabId>,
     },
+    /// Follows the revocation of a replica, which knows the keys so far. Since level 17.
+    AddSealKey(SealKey),
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -143,6 +145,7 @@ impl Command {
             Command::RevokeCertificate(_)
             | Command::UseInvitation { .. }
             | Command::SetSealKey(_)
+            | Command::AddSealKey(_)
             | Command::RaiseLevel(_)
             | Command::RevokeAgain(_) => Ok(()),
             Command::SetGroup { group, researchers, .. } => {
@@ -218,6 +221,7 @@ impl std::fmt::Display for Command {
             Command::BeginEra(_) => write!(out, "begin an era"),
             Command::RaiseLevel(level) => write!(out, "raise the level to {level}"),
             Command::SetSealKey(_) => write!(out, "set the key that seals revocations"),
+            Command::AddSealKey(_) => write!(out, "add a key that seals revocations"),
             Command::RevokeAgain(all) => write!(out, "record {} revocations again", all.len()),
             Command::NoteLoss(node) => write!(out, "note the loss that {node} found"),
             Command::AddLabs(labs) => write!(out, "add {} labs", labs.len()),

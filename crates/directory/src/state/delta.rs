@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use net::Identity;
 
 use super::{State, Subject};
-use crate::{Cursor, Delta, LabUpdate, Loss, News, ResearcherUpdate, Revocation, SealedRevocation};
+use crate::{Cursor, Delta, LabUpdate, Loss, News, ResearcherUpdate, Revocation};
 
 /// What an update weighs without its bins and its lists, roughly.
 const UPDATE_BYTES: usize = 128;
@@ -29,7 +29,7 @@ impl State {
                 break;
             }
             match change {
-                Change::Revoked(revocation) => spent += SealedRevocation::size_of(revocation),
+                Change::Revoked(revocation) => spent += self.sealed_size(changed_at, revocation),
                 Change::Of(Subject::Lab(id)) => {
                     let lab = &self.labs[id];
                     let step = lab.steps.iter().find(|step| step.revision == changed_at);
@@ -94,7 +94,7 @@ impl State {
         };
         let (later, mut spent) = (self.revocations.made_in((Excluded(after), Unbounded)), 0);
         let full_at = later.filter(|(_, one)| is_wanted(one)).find_map(|(revision, one)| {
-            spent += SealedRevocation::size_of(one);
+            spent += self.sealed_size(revision, one);
             (spent > News::PAGE_BYTES).then_some(revision)
         });
         let revision = full_at.unwrap_or(self.revision.max(seen));

@@ -42,6 +42,7 @@ impl Command {
             | Command::DismissResearcher(_)
             | Command::RaiseLevel(_) => Level::FIRST,
             Command::Vouch { .. } => Level::SECOND,
+            Command::AddSealKey(_) => Level::THIRD,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use net::Role;
+use net::{Level, Role};
 use spectra::LabId;
 
 use super::State;
@@ -61,8 +61,15 @@ impl State {
             }
         }
         ends.into_iter().map(move |(stretch, revision)| {
-            let records = self.sealed_in(stretch * Notice::STRETCH..=revision, takes_away);
-            Notice::Removals { era: self.eras.current, revision, records }
+            let removals = |revisions| {
+                let made = self.revocations.made_in(revisions).map(|(_, record)| record);
+                made.filter(|record| takes_away(record)).filter_map(|record| self.sealed(record))
+            };
+            let first = stretch * Notice::STRETCH;
+            let before = removals(0..first).next_back().filter(|_| self.level() >= Level::THIRD);
+            let (records, previous) =
+                (removals(first..revision + 1).collect(), before.map(|record| record.seal));
+            Notice::Removals { era: self.eras.current, revision, records, previous }
         })
     }
 

@@ -36,6 +36,10 @@ impl RevocationList {
         self.revisions.contains_key(revocation)
     }
 
+    pub fn revision_of(&self, revocation: &Revocation) -> Option<u64> {
+        self.revisions.get(revocation).copied()
+    }
+
     /// In an order that does not depend on when they were made.
     pub fn sorted(&self) -> impl ExactSizeIterator<Item = &Revocation> {
         self.revisions.keys()

@@ -105,6 +105,34 @@ fn an_exclusion_yields_only_to_a_later_lifting() {
 }
 
 #[test]
+fn a_grant_undoes_no_removal_that_came_back_after_a_restore() {
+    let (lab, group, researchers) = ("lab-0".to_owned(), "core".to_owned(), vec!["ada".to_owned()]);
+    let researcher = NewResearcher { name: "ada".into(), token_hash: token_hash("second") };
+    let admission = crate::Admission { researcher, is_same_person: true, expires: None };
+    let grants = [
+        Amendment::SetSuspended { lab, suspended: false },
+        Amendment::SetGroup { group, researchers, is_member: true },
+        Amendment::AdmitResearcher(admission),
+    ];
+    let are_refused = |state: &State| {
+        grants.each_ref().map(|grant| state.refuse_to_undo_returned_removal(grant).is_err())
+    };
+    let saved = after(&backup(), [Command::RaiseLevel(net::Level::SECOND)]);
+    let mut lost = after(&saved, [set_suspended(0, true), set_member(false)]);
+    let dismissal = crate::Exclusion::Dismissal("ada".into());
+    lost.revoke(Revocation::Excluded(dismissal, lost.cursor().stamp()));
+    assert_eq!([&lost, &after(&lost, [])].map(are_refused), [[false; 3]; 2]);
+
+    let mut restored = after(&saved, []);
+    give_back(&mut restored, heard(&lost));
+    let repeated = after(&restored, [set_suspended(0, true), set_member(false)]);
+    assert_eq!([&restored, &repeated].map(are_refused), [[true; 3]; 2]);
+
+    give_back(&mut restored, heard(&after(&lost, [set_suspended(0, false), set_member(true)])));
+    assert_eq!(are_refused(&restored), [false, false, true]);
+}
+
+#[test]
 fn no_node_can_make_up_a_revocation() {
     let restored = backup();
     let mut altered = heard(&after(&restored, [Command::RevokeCertificate(1)])).pop().unwrap();

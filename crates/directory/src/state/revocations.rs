@@ -82,9 +82,11 @@ impl State {
         used.collect()
     }
 
-    /// Those of `given` that this directory once made, and has lost.
+    /// Those of `given` that this directory once made, and has lost. All that it can have lost was
+    /// sealed with its newest key too, which no replica knows that it has revoked.
     pub fn lost_among(&self, given: Vec<SealedRevocation>) -> Vec<Revocation> {
-        let is_genuine = |one: &_| self.seal_key.is_some_and(|key| key.has_sealed(one));
+        let newest = self.further_seal_keys.values().next_back().or(self.seal_key.as_ref());
+        let is_genuine = |one: &_| newest.is_some_and(|key| key.has_sealed(one));
         let genuine = given.into_iter().filter(is_genuine).map(|sealed| sealed.revocation);
         genuine.filter(|revocation| !self.holds(revocation)).collect()
     }
@@ -93,14 +95,34 @@ impl State {
         Some(self.seal_key?.seal(record))
     }
 
+    /// Each comes once for every key that a backup which lacks it may have as its newest.
     pub(super) fn sealed_in(
         &self,
         revisions: impl RangeBounds<u64>,
         is_wanted: impl Fn(&Revocation) -> bool,
     ) -> Vec<SealedRevocation> {
-        let Some(key) = self.seal_key else { return Vec::new() };
-        let made = self.revocations.made_in(revisions).map(|(_, revocation)| revocation);
-        made.filter(|one| is_wanted(one)).map(|one| key.seal(one)).collect()
+        let mut all = Vec::new();
+        for (revision, one) in self.revocations.made_in(revisions).filter(|it| is_wanted(it.1)) {
+            let Some(first) = self.sealed(one) else { break };
+            all.push(first.clone());
+            let further = self.further_seal_keys.range(..revision);
+            all.extend(further.map(|(_, key)| key.seal_again(&first)));
+        }
+        all
+    }
+
+    /// What the record of that revision takes in a reply.
+    pub(super) fn sealed_size(&self, revision: u64, record: &Revocation) -> usize {
+        SealedRevocation::size_of(record) * (1 + self.further_seal_keys.range(..revision).count())
+    }
+
+    /// A repeat adds none, unless a certificate has been revoked since.
+    pub(super) fn add_seal_key(&mut self, key: SealKey) {
+        let newest = self.further_seal_keys.keys().next_back().copied().unwrap_or(0);
+        let ends_a_key = |one: &_| matches!(one, Revocation::Certificate(_) | Revocation::Name(..));
+        if self.revocations_after(newest).any(ends_a_key) {
+            self.further_seal_keys.insert(self.revision, key);
+        }
     }
 
     /// Also records the removals that came before the key.

@@ -155,21 +155,38 @@ async fn a_revoked_replica_that_answers_at_two_addresses_is_no_majority() {
     assert_eq!(node.revoked(), Revoked::default());
 }
 
-/// K34, which is open.
 #[tokio::test]
-#[should_panic(expected = "the revoked replica knows the key")]
-async fn a_revoked_replica_does_not_know_the_key_of_later_revocations() {
-    let cluster = Cluster::start(3, 1000).await;
+async fn a_revoked_replica_makes_up_no_revocation_and_every_backup_takes_the_true_ones_back() {
+    let mut cluster = Cluster::start(3, 4).await;
     let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
-    persist(|| admin.revoke_certificate(1)).await;
-    let follower = format!("directory-{}", (cluster.healed().await + 1) % 3);
-    persist(|| admin.revoke_name(&follower, 1, vec![])).await;
-    persist(|| admin.revoke_certificate(2)).await;
+    let mut backups = Vec::new();
+    for replica in [11, 12] {
+        backups.push(cluster.copy_disk(cluster.healed().await));
+        persist(|| admin.revoke_certificate(replica)).await;
+        persist(|| admin.add_seal_key()).await;
+        persist(|| admin.add_seal_key()).await;
+    }
+    let newest = cluster.copy_disk(cluster.healed().await);
+    persist(|| admin.revoke_certificate(7)).await;
+    let mut heard = persist(|| gateway.changes_since(Cursor::default())).await.revocations;
+    heard.retain(|one| one.revocation == Revocation::Certificate(7));
+    assert_eq!(heard.len(), 3, "it comes once for each key");
 
-    let all = persist(|| gateway.changes_since(Cursor::default())).await.revocations;
-    let key_of = |serial| {
-        let sealed = all.iter().find(|each| each.revocation == Revocation::Certificate(serial));
-        sealed.unwrap().seal.key_id
-    };
-    assert_ne!(key_of(1), key_of(2), "the revoked replica knows the key");
+    let (node, folder) = (leaf(&cluster), tempfile::tempdir().unwrap());
+    let open = || HeldRevocations::open(folder.path(), &node, Vec::new()).unwrap();
+    let held = open();
+    held.merge(&heard);
+    held.save().await;
+    let saved = || open().missing_from(&[]);
+    eventually("it is saved", || (saved().len() == 3).then_some(())).await;
+
+    // The revoked replicas could have made the first two seals.
+    let forgeries = (&newest, heard[..2].to_vec(), false);
+    let genuine = backups.iter().chain([&newest]).map(|backup| (backup, saved(), true));
+    for (backup, given, is_taken) in genuine.chain([forgeries]) {
+        super::abandoned_disks::restart_all(&mut cluster, Some(backup)).await;
+        persist(|| gateway.give_back(&given)).await;
+        let revoked = persist(|| admin.roster()).await.revoked_certificates;
+        assert_eq!(revoked.contains(&7), is_taken);
+    }
 }

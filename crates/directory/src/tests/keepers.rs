@@ -258,6 +258,26 @@ async fn a_keeper_that_is_cut_off_hears_and_counts_through_a_neighbour_unless_it
 }
 
 #[tokio::test]
+async fn a_keeper_that_is_cut_off_knows_when_notices_have_passed_it_by() {
+    let mut mesh = Mesh::start(3, Duration::ZERO).await;
+    mesh.stop_keepers(1).await;
+    let tokens = Vec::from_iter((0..100).map(|byte| [byte; 32]));
+    persist(|| mesh.admin.revoke_replaced_tokens(tokens.clone())).await;
+    let notices = persist(|| mesh.admin.notices()).await;
+    for (nth, left_out) in [(1, 2), (2, usize::MAX)] {
+        mesh.keepers[nth].start(&[]);
+        let passed_on = notices.iter().enumerate().rev().filter(|(place, _)| *place != left_out);
+        passed_on.for_each(|(_, notice)| mesh.keepers[nth].board.post(notice));
+    }
+    let [gapped, whole] = [1, 2].map(|nth| mesh.keepers[nth].held.clone().unwrap());
+    eventually_ok(async || gapped.has_missed_removals()).await;
+    eventually_ok(async || tokens.iter().all(|token| whole.has_token(*token))).await;
+    assert!(!whole.has_missed_removals());
+    mesh.keepers[1].board.post(&notices[2]);
+    eventually_ok(async || !gapped.has_missed_removals()).await;
+}
+
+#[tokio::test]
 async fn a_lab_whose_retirement_has_no_number_is_withheld_until_it_confirms() {
     let mut mesh = Mesh::start(1, Duration::ZERO).await;
     let (backup, lab) = (mesh.back_up().await, mesh.cluster.lab(0));

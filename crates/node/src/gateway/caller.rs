@@ -170,6 +170,13 @@ impl Caller {
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
     let token = net::http::bearer_token(headers)
         .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
+    if gateway.revocations.has_missed_removals() {
+        return Err(Problem::unavailable(
+            "this gateway has missed some revocations, and serves nobody until it hears the \
+             directory; use another gateway",
+        )
+        .because(Refusal::Directory));
+    }
     let directory_cache = gateway.directory_cache.read();
     if !directory_cache.freshness.is_ready() {
         return Err(Problem::unavailable(

@@ -1,7 +1,28 @@
-//! `admin remove-from-group`.
+//! `admin remove-from-group`, and the flag with which a grant ends a removal.
 
 use admin::{ActLog, AdminFolder};
 use anyhow::ensure;
+use directory::Exclusion;
+
+#[derive(clap::Args)]
+pub struct Lift {
+    /// Go on even if this ends a removal that came back after a restore of the directory.
+    #[arg(long)]
+    lift: bool,
+}
+
+impl Lift {
+    pub async fn end(
+        &self,
+        folder: &AdminFolder,
+        removals: impl IntoIterator<Item = Exclusion>,
+    ) -> anyhow::Result<()> {
+        if self.lift {
+            folder.directory().await?.lift(removals.into_iter().collect()).await?;
+        }
+        Ok(())
+    }
+}
 
 /// The removal is recorded even for those who are not in the group. A restored directory may have
 /// forgotten a membership that a gateway still knows.

@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use admin::{AdminFolder, Intake, IntakeReport, TakenNames};
-use anyhow::Context;
-use directory::ResearcherSummary;
+use anyhow::{Context, ensure};
+use directory::{Exclusion, ResearcherSummary};
 use serde_json::json;
 use time::{Duration, UtcDateTime};
 
+use super::groups::Lift;
 use super::log::in_brackets;
 
 #[derive(clap::Args)]
@@ -23,12 +24,20 @@ pub struct Newcomer {
     /// The token stops working after so many days. Without this, it works until it is revoked.
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..=36500))]
     expires: Option<u16>,
+    #[command(flatten)]
+    lift: Lift,
 }
 
 impl Newcomer {
     pub async fn add(self, folder: &AdminFolder) -> anyhow::Result<()> {
-        let Newcomer { name, group: groups, replace, expires } = self;
+        let Newcomer { name, group: groups, replace, expires, lift } = self;
         groups.iter().try_for_each(|group| directory::check_name(group))?;
+        let from_group = |group: &String| Exclusion::FromGroup {
+            researcher: name.clone(),
+            group: group.clone(),
+        };
+        let removals = groups.iter().map(from_group).chain([Exclusion::Dismissal(name.clone())]);
+        lift.end(folder, removals.filter(|_| replace)).await?;
         let token = folder.add_researcher(&name, replace, end_after(expires)?).await?;
         eprintln!("The token of {name}, which is shown only now:");
         println!("{}", token.secret);
@@ -79,7 +88,7 @@ impl Newcomers {
             _ => TakenNames::Refuse,
         };
         let intake = Intake { sheet, tokens, groups, expires: end_after(expires)?, taken_names };
-        let IntakeReport { added, repeated, skipped, differing, unread_columns } =
+        let IntakeReport { added, repeated, skipped, differing, dead, unread_columns } =
             folder.add_researchers(&intake).await?;
         let file = intake.tokens.display();
         println!("New tokens in {file}: {}. Send each as you would a password.", added.len());
@@ -106,6 +115,13 @@ impl Newcomers {
                 client::printable(&in_brackets(&unread_columns))
             );
         }
+        ensure!(
+            dead.is_empty(),
+            "the rest is done, but some tokens in {file} have been revoked, and no command revives \
+             one{}. Those people have another token. If they do not hold that one, give them a new one \
+             with --replace and a new file of tokens",
+            in_brackets(&dead)
+        );
         Ok(added)
     }
 }
