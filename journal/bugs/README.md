@@ -8,9 +8,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
-| O31 | [A registrar that was paused while all replicas moved never finds them, and so neither do the nodes that ask it](O31-paused-registrar-loses-the-moved-replicas.md) |
-| O32 | [After a restore of the administrator's folder, `admin found` keeps a key for another host](O32-restored-found-keeps-a-key-for-another-host.md) |
-| O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files (G30's sibling, not cured by 3a1b8faf)](G50-refused-upload-gives-its-context-away.md) |
 | G39 | [A few schedules of the simulation lose a reading or give an inexact answer](G39-rare-schedules-lose-a-reading.md) |
 | G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |
@@ -791,6 +788,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P39 | [Repeating `admin accept-loss` accepts a new loss unasked](P39-repeated-accept-loss-revives-a-withdrawal.md) |
 | P71 | [`join` wrote over a restored key if the folder had no `node.toml`](P71-join-overwrites-a-restored-key.md) |
 | P81 | [`join` called a folder with a damaged `authority.pem` another node's](P81-join-calls-a-damaged-folder-another-nodes.md) |
+| O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
+| O32 | [After a restore of the administrator's folder, `admin found` keeps a key for another host](O32-restored-found-keeps-a-key-for-another-host.md) |
+| O31 | [A registrar that was paused while all replicas moved never finds them, and so neither do the nodes that ask it](O31-paused-registrar-loses-the-moved-replicas.md) |
 | K34 | [A revoked replica still knows the key that seals revocations](K34-revoked-replica-knows-the-seal-key.md) |
 | K85 | [Most tokens that a large sheet replaces go on working at a cut-off gateway](K85-large-sheet-misses-a-cut-off-gateway.md) |
 | V10 | [After a restore, a repeated sheet succeeds but its token stays dead](V10-repeated-sheets-token-stays-dead.md) |

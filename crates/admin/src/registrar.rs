@@ -73,9 +73,16 @@ impl Registrar {
     /// A revoked replica could otherwise hand it a roster that lacks other revocations.
     async fn keep_hearing(self: Arc<Self>, endpoint: Endpoint) {
         let hearing = Hearing::new(&endpoint, self.folder.replicas.clone());
-        loop {
+        for round in 0usize.. {
             tokio::time::sleep(HEAR_EVERY).await;
-            self.folder.hear_through(&hearing, &endpoint).await;
+            // A command may have noted where they have moved, or the administrator. Each gets a turn.
+            if !self.folder.hear_through(&hearing, &endpoint).await
+                && let Ok(now) = AdminFolder::open(&self.folder.path)
+            {
+                let in_turn = |all: Vec<String>| all.into_iter().cycle().nth(round % 2);
+                let noted = Vec::from_iter(now.replicas.candidates().into_iter().map(in_turn));
+                self.folder.replicas.learn(&noted);
+            }
         }
     }
 

@@ -14,6 +14,8 @@ pub struct Address(Arc<Mutex<Choices>>);
 struct Choices {
     all: Vec<String>,
     reached: Option<String>,
+    /// Another node has answered there.
+    doubted: Option<String>,
 }
 
 impl Address {
@@ -23,7 +25,16 @@ impl Address {
     }
 
     pub fn all(&self) -> Vec<String> {
-        self.0.lock().all.clone()
+        let choices = self.0.lock();
+        let mut all = choices.all.clone();
+        all.sort_by_key(|address| choices.doubted.as_ref() == Some(address));
+        all
+    }
+
+    /// The one that answered last is tried last from now on.
+    pub(crate) fn doubt(&self) {
+        let mut choices = self.0.lock();
+        choices.doubted = choices.reached.clone();
     }
 
     pub fn is_known(&self) -> bool {
@@ -45,6 +56,6 @@ impl Address {
 
 impl<Text: Into<String>> From<Text> for Address {
     fn from(only: Text) -> Address {
-        Address(Arc::new(Mutex::new(Choices { all: vec![only.into()], reached: None })))
+        Address(Arc::new(Mutex::new(Choices { all: vec![only.into()], ..Choices::default() })))
     }
 }

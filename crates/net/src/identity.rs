@@ -158,6 +158,11 @@ pub(crate) fn validity_of(der: &[u8]) -> Result<Range<SystemTime>> {
     Ok(validity.not_before.to_datetime().into()..validity.not_after.to_datetime().into())
 }
 
+/// The host names that a PEM certificate claims. Its signature is not checked here.
+pub fn hosts_in_pem(certificate: &str) -> Result<Vec<String>> {
+    hosts_of(&der_of(certificate)?)
+}
+
 /// The names and addresses at which the certificate's node may serve HTTPS.
 pub(crate) fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
     let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;

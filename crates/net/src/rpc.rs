@@ -166,6 +166,12 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         Ok((channel.peer.clone(), reply))
     }
 
+    /// For when the wrong node has answered. The next call dials again, and prefers another address.
+    pub async fn hang_up(&self) {
+        self.dialer.address.doubt();
+        self.dialer.state.lock().await.channel.take().inspect(|channel| channel.sender.close());
+    }
+
     /// Each part of a long reply earns the call `grace`, counted from its arrival.
     async fn exchange(
         &self,

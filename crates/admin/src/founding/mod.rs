@@ -9,7 +9,9 @@ mod place;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::fs::DirBuilder;
+use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -94,14 +96,18 @@ fn write_nodes(
         hosts.dedup();
         let own =
             certified.iter().filter(|it| it.identity.name == name && it.identity.role == role);
-        let fits = |key: &Issued| hosts.iter().all(|host| key.hosts.contains(host));
-        // The records of 0.3.0 do not say which keys were written over, but the node's folder does.
-        let held = serial_in(&home);
-        let holds_another = own.clone().any(|it| Some(it.identity.serial) == held && !fits(it));
-        let (fitting, former): (Vec<_>, Vec<_>) = own
-            .filter(|it| !revoked.covers(&it.identity))
-            .partition(|it| fits(it) && !holds_another && !replaced.contains(&it.identity.serial));
-        let former_keys = Vec::from_iter(former.iter().map(|it| it.identity.serial));
+        let fits = |key: &Issued| {
+            hosts.iter().all(|host| key.hosts.iter().any(|it| is_same_host(it, host)))
+        };
+        // The records may have been restored, or not say which keys were written over.
+        let misfit = key_in(&home).filter(|it| it.identity.name == name && !fits(it));
+        let (fitting, former): (Vec<_>, Vec<_>) =
+            own.filter(|it| !revoked.covers(&it.identity)).partition(|it| {
+                fits(it) && misfit.is_none() && !replaced.contains(&it.identity.serial)
+            });
+        let live_misfit = misfit.iter().filter(|it| !revoked.covers(&it.identity));
+        let former = former.into_iter().chain(live_misfit).map(|it| it.identity.serial);
+        let former_keys = Vec::from_iter(BTreeSet::from_iter(former));
         let has_new_key = fitting.is_empty();
         if has_new_key {
             let generation = revoked.generation_for(&name);
@@ -121,10 +127,16 @@ fn write_nodes(
     layout.nodes.iter().map(write).collect()
 }
 
-/// That of the certificate in a node's folder, which may have been taken away.
-fn serial_in(home: &Path) -> Option<u64> {
+/// A certificate has an IPv6 address as bytes, and so forgets how it was written.
+fn is_same_host(one: &str, other: &str) -> bool {
+    one == other || one.parse::<IpAddr>().is_ok_and(|it| other.parse() == Ok(it))
+}
+
+/// What the certificate in a node's folder says. The folder may have been taken away.
+fn key_in(home: &Path) -> Option<Issued> {
     let certificate = std::fs::read_to_string(net::NetConfig::in_dir(home).certificate).ok()?;
-    Some(Identity::from_pem(&certificate).ok()?.serial)
+    let (identity, hosts) = (Identity::from_pem(&certificate), net::hosts_in_pem(&certificate));
+    Some(Issued { identity: identity.ok()?, hosts: hosts.ok()?, replaces: Vec::new() })
 }
 
 /// Warnings of the keys and folders that an earlier description has left behind.

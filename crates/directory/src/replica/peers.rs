@@ -1,6 +1,7 @@
 //! What replicas say to each other, and the links that carry it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -190,6 +191,8 @@ struct Route {
     last_answer: Mutex<Option<Instant>>,
     /// What the replica that answers there gives as its address.
     own_address: Mutex<Option<String>>,
+    /// The replica that answers there has another slot, and may have moved to this one's old address.
+    is_misled: AtomicBool,
 }
 
 impl Route {
@@ -212,8 +215,8 @@ impl Peers {
     pub fn new(endpoint: &Endpoint, config: &ReplicaConfig) -> Peers {
         let link = |to| Client::new(endpoint.clone(), to, Service::Raft, 1 << 20);
         let route = |to: Address| {
-            let (last_answer, own_address) = Default::default();
-            Route { lanes: [link(to.clone()), link(to)], last_answer, own_address }
+            let (last_answer, own_address, is_misled) = Default::default();
+            Route { lanes: [link(to.clone()), link(to)], last_answer, own_address, is_misled }
         };
         Peers(
             config.replicas.slots().take(config.slots).map(route).collect(),
@@ -253,6 +256,7 @@ impl Peers {
         let is_recent = |then: Instant| then.elapsed() < LATELY;
         (0..self.slots())
             .filter(|slot| self.0[*slot].last_answer().is_some_and(is_recent))
+            .filter(|slot| !self.0[*slot].is_misled.load(Relaxed))
             .collect()
     }
 
@@ -268,7 +272,11 @@ impl Peers {
                 if let Ok(PeerReply::Whereabouts(theirs)) = reply {
                     let own = theirs.known.get(slot).filter(|_| theirs.slot == slot);
                     *self.0[slot].own_address() = own.cloned().flatten();
+                    self.0[slot].is_misled.store(theirs.slot != slot, Relaxed);
                     self.hear(&theirs);
+                    if theirs.slot != slot {
+                        self.0[slot].lanes[lane as usize].hang_up().await;
+                    }
                 }
                 tokio::time::sleep(pause).await;
                 pause = (2 * pause).min(PING_EVERY);
