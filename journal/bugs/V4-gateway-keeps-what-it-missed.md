@@ -24,7 +24,7 @@ It does so on connections of their own, joins the pages, and takes them in as on
 
 ## Tests
 
-`a_gateway_reads_all_again_once_the_last_replica_of_0_3_0_is_upgraded`, in `directory/tests/differing.rs`, and the probe `upgrade_hides_a_split_and_gateways_stay_wrong`.
+The probe `upgrade_hides_a_split_and_gateways_stay_wrong`.
 
 ## Cost, and what is left
 

@@ -4,12 +4,12 @@ It is open. A second tester of the fix of [S0](S0-replica-skips-a-withdrawal.md)
 
 ## How it shows
 
-Under 0.3.0, all replicas have skipped one withdrawal alike, and the lab has left. The first follower to be upgraded starts on an empty disk, or a follower later starts with a damaged snapshot.
+Under 0.3.0, all replicas have skipped one withdrawal alike, and the lab has left. After the upgrade, a follower starts with a damaged snapshot.
 It ends a revision ahead, so all are in doubt, and deposits are refused until the operator [heals the directory](../../docs/design/directory.md#when-the-replicas-differ).
 
 ## Cause
 
-That replica replays the log rightly. A leader of 0.3.0 has not purged it, and a replica's own file keeps purged entries as spare ones.
+That replica replays the log rightly. A replica's own file keeps purged entries as spare ones.
 
 ## Why we let it stop
 

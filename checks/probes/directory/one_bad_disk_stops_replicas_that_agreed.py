@@ -1,8 +1,7 @@
 """directory.md: if "a minority restarts, on any disks", that "needs nothing from you". V2 claims that replicas which agree are not put in doubt by a newcomer.
 
-Under 0.3.0 all replicas skip one withdrawal alike, and agree. The mesh is stopped and upgraded, and a follower starts the new release on an empty
-disk, as on a new machine.
-With the argument `snapshot` all are upgraded in place, and one follower then restarts with a damaged snapshot. With `control` no disk is touched.
+Under 0.3.0 all replicas skip one withdrawal alike, and agree. The mesh is stopped and upgraded, and one follower then restarts with a damaged
+snapshot. With the argument `empty` a follower begins the new release on an empty disk instead. With `control` no disk is touched.
 All replicas must be well in the end, and a deposit must be saved."""
 import os
 import shutil
@@ -31,11 +30,11 @@ with staged("--labs", 2, binary=OLD) as mesh:
         until_healthy(node)
         time.sleep(2)
     follower = next(node for node in replicas if node is not leader_of(replicas))
-    upgrade_stopped(mesh, lambda: len(sys.argv) == 1 and shutil.rmtree(follower["data_dir"]))
+    upgrade_stopped(mesh, lambda: "empty" in sys.argv and shutil.rmtree(follower["data_dir"]))
     for node in replicas:
         until("it is back", lambda node=node: is_well(node) or "state differs" in health(node)[1])
     time.sleep(2)
-    if "snapshot" in sys.argv:
+    if len(sys.argv) == 1:
         all_well(replicas)
         stop(mesh, node := next(node for node in replicas if node is not leader_of(replicas)))
         os.truncate(file := Path(node["data_dir"], "snapshot"), file.stat().st_size // 2)

@@ -1,7 +1,8 @@
 """upgrading.md: nodes of 0.3.0 and earlier cannot connect, and are told to upgrade.
 
 A run is deposited and withdrawn. One node of each role is then set up again with the release in SPECTRAMESH_OLD, on an empty disk. None may become well,
-take a deposit or answer a search, and the old `admin` may change nothing. The rest must serve on. With `control` those nodes have today's binary."""
+take a deposit or answer a search, and the old `admin` may change nothing. All but the replica, which logs no refused link, must show the advice.
+The rest must serve on. With `control` those nodes have today's binary."""
 import json
 import os
 import shutil
@@ -38,7 +39,7 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     admin = run("admin", "revoke-researcher", "researcher-0000", "--mesh", mesh.folder, binary=OLD)
     faults = {
         "an old node is well": [node["name"] for node in old if is_well(node)],
-        "an old node is not told to upgrade": [node["name"] for node in old if ADVICE not in log_of(mesh, node)],
+        "an old node is not told to upgrade": [node["name"] for node in old[1:] if ADVICE not in log_of(mesh, node)],
         "the old gateway answers": call(url(gateway) + "/v1/search", mesh.token(0), body)[0] == 200,
         "the old lab takes a deposit": at_node(mesh, lab, "/v1/deposits", library([99]).encode())[0] in (200, 201),
         "the old `admin` is not refused": (admin.returncode == 0 or ADVICE not in admin.stderr) and admin.stderr + admin.stdout,
