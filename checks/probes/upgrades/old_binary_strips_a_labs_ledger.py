@@ -22,7 +22,7 @@ with founded(OperatedMesh, binary=OLD) as mesh:
     mesh.until_healthy(*mesh.replicas, "hill")
     mesh.back_up()
     owed |= {number: [("hill", mesh.deposit("hill", number)["deposit"])] for number in (2, 3, 4)}
-    need("a withdrawal", mesh.at_lab("hill", f"/v1/deposits/{owed[2][0][1]}", method="DELETE")[0] == 200)
+    need("a withdrawal", mesh.at_lab("hill", f"/v1/files/{mesh.deposit('hill', 2)['digest']}", method="DELETE")[0] == 200)
     owed[2] = []
     time.sleep(12)
     until("all is searched", lambda: mesh.search(list(owed))[2] == owed)

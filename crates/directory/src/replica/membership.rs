@@ -139,6 +139,7 @@ impl Core {
         leader: &PeerStatus,
     ) -> Result<(), ReplicaError> {
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
+            self.finish_own_admission().await;
             let is_out_of_reach = self.notes().is_out_of_reach;
             self.wait_for(if is_out_of_reach { OUT_OF_REACH } else { "" }.to_owned());
             return Ok(());

@@ -190,6 +190,17 @@ impl Replica {
         move || core.metrics(|all| all.purged.map(|last| last.index))
     }
 
+    #[cfg(test)]
+    pub(crate) fn swap_interrupter(
+        &self,
+    ) -> impl Fn(Incarnation) -> BoxFuture<'static, ()> + Send + Sync + use<> {
+        let core = self.core.clone();
+        move |heir| {
+            let core = core.clone();
+            Box::pin(async move { core.hand_over_amid_a_swap(heir).await })
+        }
+    }
+
     /// Applies a command that is in no log.
     #[cfg(test)]
     pub(crate) fn state_changer(&self) -> impl Fn(crate::Command) + Send + Sync + use<> {

@@ -76,6 +76,26 @@ impl Core {
         outcome.map_err(|_| DirectoryError::unavailable("still catching up"))?
     }
 
+    /// A newcomer votes from the middle of its swap, and so may be elected or handed the lead then.
+    /// Nobody else would finish that swap.
+    pub async fn finish_own_admission(&self) {
+        if self.phase() == Phase::Leading && !self.is_admitted() {
+            self.take_step(self.instance().id).await;
+        }
+    }
+
+    /// Leaves the lead to a follower, as if that were halfway through its swap.
+    #[cfg(test)]
+    pub async fn hand_over_amid_a_swap(&self, heir: Incarnation) {
+        let voters = self.metrics(|all| BTreeSet::from_iter(all.membership_config.voter_ids()));
+        let others = voters.iter().copied().filter(|id| *id != heir);
+        let before = others.chain([Incarnation::fresh(heir.slot())]).collect();
+        let (joint, raft) =
+            (Membership::new_with_defaults(vec![before, voters], []), self.instance().raft);
+        raft.append_membership(joint, EntryPayload::Blank, []).await.unwrap();
+        raft.trigger().transfer_leader(heir).await.unwrap();
+    }
+
     async fn take_step(&self, newcomer: Incarnation) -> Step {
         let (current, stored) = self.metrics(|metrics| {
             let stored = metrics.replication.as_ref().and_then(|all| *all.get(&newcomer)?);

@@ -113,3 +113,14 @@ async fn no_snapshot_is_sent_to_an_incarnation_that_has_ended() {
     assert!(peer.full_snapshot(vote, snapshot, std::future::pending(), option).await.is_err());
     assert!(cluster.inlets[0].carried.load(Relaxed) < 1 << 19);
 }
+
+#[tokio::test]
+async fn a_newcomer_that_gets_the_lead_amid_its_admission_finishes_that_itself() {
+    let cluster = Cluster::start(3, 1000).await;
+    let leader = cluster.healed().await;
+    let heir = (leader + 1) % 3;
+    cluster.hand_over_amid_a_swap(leader, heir).await;
+    let leads = || (cluster.status(heir).phase == Phase::Leading).then_some(());
+    eventually("the newcomer leads", leads).await;
+    assert_eq!(record(&cluster.lab_through(&[heir]), 1).await, 1);
+}

@@ -49,6 +49,7 @@ struct Process {
     id: Box<dyn Fn() -> Incarnation + Send + Sync>,
     purged: Box<dyn Fn() -> Option<u64> + Send + Sync>,
     change: Box<dyn Fn(Command) + Send + Sync>,
+    interrupt: Box<dyn Fn(Incarnation) -> futures::future::BoxFuture<'static, ()> + Send + Sync>,
 }
 
 pub struct Cluster {
@@ -132,11 +133,13 @@ impl Cluster {
         let (status, id) = (Box::new(replica.status_reader()), Box::new(replica.id_reader()));
         let (purged, change) =
             (Box::new(replica.purge_reader()), Box::new(replica.state_changer()));
+        let interrupt = Box::new(replica.swap_interrupter());
         let (stop, mut order) = watch::channel(false);
         runtime.spawn(async move {
             replica.run(async { drop(order.wait_for(|is_due| *is_due).await) }).await.unwrap()
         });
-        self.processes[slot] = Some(Process { runtime, stop, status, id, purged, change });
+        self.processes[slot] =
+            Some(Process { runtime, stop, status, id, purged, change, interrupt });
     }
 
     /// Without warning, and waits until nothing more can reach the disk.
@@ -216,6 +219,10 @@ impl Cluster {
     /// The last entry that Raft has purged.
     pub fn purged(&self, slot: usize) -> Option<u64> {
         (self.processes[slot].as_ref().unwrap().purged)()
+    }
+
+    pub async fn hand_over_amid_a_swap(&self, leader: usize, heir: usize) {
+        (self.processes[leader].as_ref().unwrap().interrupt)(self.id(heir)).await
     }
 
     /// As if the other replicas had skipped it.
