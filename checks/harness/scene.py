@@ -126,6 +126,11 @@ def upgrade_stopped(mesh: Scene, meanwhile: Callable[[], object] = lambda: None)
         start(mesh, node)
 
 
+def raise_level(mesh: Scene) -> None:
+    """A mesh of an earlier release keeps its level, and takes no replacement until that has risen."""
+    until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0)
+
+
 def log_of(mesh: Scene, node: Node) -> str:
     return (mesh.folder / f"{node['name']}.restarted.log").read_text()
 

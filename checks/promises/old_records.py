@@ -7,8 +7,8 @@ from .contexts import VALUES, context_of
 from .curators import Worker
 from .volumes import Volumes
 
-ROUNDS, EACH_ROUND = 4, 4  # Each node changes so many deposits, three times during the upgrade and once after it.
-REVISION = 3  # Of the readers of 0.3.0.
+ROUNDS, EACH_ROUND = 6, 4  # Each node changes so many deposits: once before the upgrade, three times during it, and twice after it.
+REVISION = 4  # Of the readers of 0.4.0.
 
 
 def converted(name: str) -> dict:
@@ -18,7 +18,7 @@ def converted(name: str) -> dict:
 
 class OldRecords(Volumes):
     def upgrade_records(self) -> None:
-        """In the lab that stays old, in the one whose nodes stay mixed, and in the one whose node goes back."""
+        """In the lab that stays old, in the one whose nodes stay mixed, and in the one whose node goes back. In the end, the labs that lag upgrade too."""
         sealed = {lab: self.seal_runs(lab) for lab in (self.labs_of(nodes)[0] for nodes in (1, 2, 3))}
 
         def change_some() -> None:
@@ -27,21 +27,29 @@ class OldRecords(Volumes):
                     self.spawn(self.change_sealed, lab, node, [deposits.pop() for _ in range(EACH_ROUND)])
             self.join()
 
+        change_some()
+        early = {lab: deposits.pop() for lab, deposits in sealed.items()}
+        early = {lab: (name, self.replace(lab, self.labs[lab][0], name, receipt)[1]) for lab, (name, receipt) in early.items()}
         self.upgrade(meanwhile=change_some)
         change_some()
+        self.switch(self.left_old, self.next_binary)
+        self.await_health()
+        change_some()
+        for lab, run in early.items():
+            self.replace(lab, self.labs[lab][0], *run, reading=2)
         self.compare_replicas()
 
-    def save(self, lab: str, node: str, name: str, options: dict) -> dict:
-        """The outcome of the try that got a receipt."""
+    def save(self, lab: str, node: str, name: str, options: dict, accepted: tuple[int, ...] = (200, 201)) -> dict:
+        """The outcome of the last try."""
         outcome = self.wait(40, lambda: (tried := self.operator.send(lab, node, name, "new", **options))["status"] not in (None, 503) and tried)
-        if not outcome or outcome["status"] not in (200, 201):
+        if not outcome or outcome["status"] not in accepted:
             raise RuntimeError(f"{node} did not take {name}: {outcome}")
         return outcome
 
     def seal_runs(self, lab: str) -> list[tuple[str, dict]]:
-        """Each will get a context with its replacement. Without one, 0.3.0 keeps the old context, and later releases clear it."""
+        """Each will get a context with its replacement."""
         candidates = (f"{self.shared.seed}.{lab}.run.{nth}.bulk9" for nth in count())
-        names = islice((name for name in candidates if context_of(data.reading(name, 1))), ROUNDS * EACH_ROUND * len(self.labs[lab]))
+        names = islice((name for name in candidates if context_of(data.reading(name, 1))), ROUNDS * EACH_ROUND * len(self.labs[lab]) + 1)
         runs = [(name, self.save(lab, self.labs[lab][0], name, converted(name))["body"]) for name in names]
         self.fill_a_volume(lab)
         return runs
@@ -56,6 +64,8 @@ class OldRecords(Volumes):
             if not self.wait(40, lambda deposit=deposit: curator.withdrawal(lab, node, *deposit)["status"] in (200, 204)):
                 raise RuntimeError(f"{deposit[0]} could not be withdrawn at {node}")
 
-    def replace(self, lab: str, node: str, name: str, old: dict) -> tuple[str, dict]:
-        new, uninherited = data.reading(name, 1), dict.fromkeys([*VALUES, "dataset"], "")
-        return new, self.save(lab, node, new, {**converted(name), **uninherited, "replace": old["deposit"]})["body"]
+    def replace(self, lab: str, node: str, name: str, old: dict, reading: int = 1) -> tuple[str, dict]:
+        """The live reading. Whether a refusal was due, as at a new node before the level has risen, is for the rules to say."""
+        new, uninherited = data.reading(name, reading), dict.fromkeys([*VALUES, "dataset"], "")
+        outcome = self.save(lab, node, new, {**converted(name), **uninherited, "replace": old["deposit"]}, accepted=(200, 201, 409))
+        return (name, old) if outcome["status"] == 409 else (new, outcome["body"])

@@ -54,8 +54,22 @@ def good_share(h, tally):
             yield "UPG-1", "too few batches were good", each["end"], f"{good} of {batches}"
 
 
+def count_replacements(h, tally):
+    """Those with a receipt, by the release that took them. The last kind goes on with a chain that the last release began."""
+    all_of, raised = h.replacements, min((each["got"] for each in h.of("level")), default=NEVER)
+    for name, got in all_of.confirmed.items():
+        is_new = not all_of.went_to_last_release(name)
+        tally["replacements by the last release"] += not is_new and got < raised
+        tally["replacements at the new level"] += is_new and got > raised
+        tally["replacements of the last release's replacements"] += is_new and all_of.went_to_last_release(h.names[all_of.old[name]])
+
+
 def gaps(h, tally):
     if h.layout.get("is_upgraded"):
         needed = ["new options refused for the level", "new options answered", "labs that were outdated"] * h.layout["has_made_up_level"]
         needed += ["batches during the upgrade" for each in h.of("episode") if each["name"] == "upgrade"]
+        if h.layout.get("has_last_release"):
+            count_replacements(h, tally)
+            needed += ["replacements by the last release", "replacements at the new level"]
+            needed += ["replacements of the last release's replacements" for each in h.of("episode") if each["name"] == "upgrade_records"]
         yield from (f"the record has no {what}" for what in needed if not tally[what])

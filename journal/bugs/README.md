@@ -79,6 +79,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K56 | [A lab that went back with the directory is covered, if no gateway saw what it lost](K56-loss-that-no-gateway-saw.md) |
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | G35 | [A late write puts the directory's copy of a context back under a lost key](G35-late-write-brings-an-old-key-back.md) |
+| W120 | [A replica that got the lead amid its admission stopped the directory](W120-newcomer-leads-before-it-is-admitted.md) |
 | G51 | [A gateway of 0.3.0 has G32, and nothing says so](G51-old-gateway-answers-with-neither-reading.md) |
 | G37 | [A replacement at a node of 0.3.0 can get the old context in place of its own](G37-replacement-by-0-3-0-loses-its-given-context.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |

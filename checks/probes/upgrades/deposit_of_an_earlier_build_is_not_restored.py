@@ -3,7 +3,7 @@ description. The lab loses its disk, and the binary in SPECTRAMESH is sent the s
 import os, shutil, sys, tempfile
 from pathlib import Path
 
-from checks.harness.scene import staged
+from checks.harness.scene import raise_level, staged
 from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import listed
 from checks.harness.verdict import need, until
@@ -18,6 +18,7 @@ with tempfile.TemporaryDirectory() as scratch:
         data = mesh.nodes("lab")[0]["data_dir"]
     shutil.rmtree(data)
     with staged(folder=Path(scratch)) as mesh:
+        raise_level(mesh)
         until("the lab misses it", lambda: any("restore" in row for row in listed(mesh)))
         status = mesh.deposit(0, library)
         print(status, mesh.at_lab(0, "/v1/deposits?name=run.mgf&replace=known", library))

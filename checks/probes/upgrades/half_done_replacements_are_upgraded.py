@@ -10,7 +10,7 @@ from pathlib import Path
 
 from checks.harness.client import call
 from checks.harness.nodes import all_well, paused
-from checks.harness.scene import staged, start, stop, upgrade_stopped
+from checks.harness.scene import raise_level, staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.users import at_node
 from checks.harness.verdict import need, until, within
@@ -60,7 +60,7 @@ with staged("--labs", 1, "--lab-replicas", 3, binary=OLD) as mesh, ThreadPoolExe
     upgrade_stopped(mesh)
     start(mesh, nodes[0])
     all_well(nodes, 60)
-    until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0)
+    raise_level(mesh)
     for run, node in ((3, nodes[0]), (4, nodes[1]), (5, nodes[0]), (6, nodes[1])):
         receipts[run] = until("a replacement", lambda run=run, node=node: send(node, run, 3, "replace=known"))
     withdraw(nodes[1], receipts[5])

@@ -8,7 +8,7 @@ import sys
 import tempfile
 
 from checks.harness.machine import BINARY
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import raise_level, staged, start, stop
 from checks.harness.users import listed
 from checks.harness.verdict import need, until
 from checks.probes.kits.converted_runs import deposit
@@ -18,6 +18,7 @@ with tempfile.TemporaryDirectory() as scratch:
     with staged("--labs", 1, folder=scratch, binary=OLD) as mesh:
         need("0.2.0 takes the run", deposit(mesh, OLD, 0, "qc.mgf").returncode == 0)
     with staged(folder=scratch) as mesh:
+        raise_level(mesh)
         stop(mesh, lab := mesh.node("lab-0000"))
         shutil.rmtree(lab["data_dir"])
         start(mesh, lab)

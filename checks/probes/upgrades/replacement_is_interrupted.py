@@ -11,7 +11,7 @@ from pathlib import Path
 
 from checks.harness.machine import BINARY
 from checks.harness.nodes import until_healthy
-from checks.harness.scene import staged, start, stop
+from checks.harness.scene import raise_level, staged, start, stop
 from checks.harness.spectra import mgf, peptide_number, spectrum_of
 from checks.harness.users import listed
 from checks.harness.verdict import need, until
@@ -43,6 +43,7 @@ with tempfile.TemporaryDirectory() as scratch:
             (mesh.folder / name).with_suffix(".tsv").write_text("scan\tpeptide\n" + "".join(f"{scan}\t{it}\n" for scan, it in rows))
             need("the old release takes the run", deposit(mesh, OLD, name))
     with staged(folder=Path(scratch)) as mesh, ThreadPoolExecutor() as pool:
+        raise_level(mesh)
         nodes, kills, gaps = mesh.nodes("lab"), 0, set()
         until_healthy(*nodes)
         curators = [pool.submit(replace_all, mesh, RUNS) for _ in range(2)]

@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from checks.harness.machine import BINARY
-from checks.harness.scene import staged
+from checks.harness.scene import raise_level, staged
 from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
 from checks.harness.users import listed
 from checks.harness.verdict import need, until
@@ -75,6 +75,7 @@ def faults_of(folder, is_lost_before):
             until("the digests are recorded", lambda: "recorded the digests" in (mesh.folder / "nodes/lab-0000/node.log").read_text())
     shutil.rmtree(data)
     with staged(folder=folder / "mesh") as mesh:
+        raise_level(mesh)
         until("the lab asks for its files", lambda: any("restore" in row for row in listed(mesh)))
         again = [deposit(mesh, command) for command in commands]
         if len(listed(mesh)) != len(old) or "deposit" in again[0]:
