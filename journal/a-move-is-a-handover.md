@@ -26,7 +26,8 @@ A certificate has one generation for both kinds of revocation. So revoking a nam
 | The new node does not start | One gateway that is down would take the lab out of all answers |
 | **The new node starts, but takes no change and links to no peer** | Chosen. To the other nodes it is simply down, so their usual rules keep the old machine fresh, also if they run 0.4.0. The wait can only end, so one look before a request is enough |
 
-We first thought that refusing curators at the new node would do. But its peer would use it as the second copy, while the old machine still vouches alone. `moved_peer_lets_its_lab_confirm_across_a_cut` shows that.
+We first thought that refusing curators at the new node would do. But its peer would use it as the second copy, while the old machine still vouches alone. The lab's simulation shows both faults (`moved_node.rs`), and that the rule is enough for labs of one to three nodes.
+The rule itself lies outside the lab's machine, so it takes the probes to test it, such as `moved_peer_lets_its_lab_confirm_across_a_cut`.
 
 The handover is a file beside the new key, which `join` writes only if the registrar has waited in vain. So a move in a healthy mesh costs nothing, and a repeated `join` finds the file.
 The node asks the directory each second which gateways lack a record. All that ever had a seat count, since a long cut costs a gateway its seat. The replica first records the revocation again if a restore has lost it.

@@ -20,7 +20,7 @@ The replicas break their links with the revoked one before the key goes into the
 
 ## Tests
 
-`a_revoked_replica_makes_up_no_revocation_and_every_backup_takes_the_true_ones_back`.
+`a_revoked_replica_makes_up_no_revocation_and_every_backup_takes_the_true_ones_back`. The probe `lab_of_the_last_release_moves_beside_new_revocations` revokes the leader, and shows that a lab of 0.4.0 goes on.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # P30: the registrar refuses a further node that was invited early
 
-Found by an independent tester of the fixes of joining. **It came from the fixes of P2 and P15.** With 0.3.0, both nodes join. It is partly fixed, and open.
+Found by an independent tester of the fixes of joining. **It came from the fixes of P2 and P15.** With 0.3.0, both nodes join. It is partly fixed, and the rest is [an inherent limit](../../docs/reference/inherent-limits.md#keys-and-invitations).
 
 ## How it showed
 

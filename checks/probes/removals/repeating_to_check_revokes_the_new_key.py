@@ -14,8 +14,9 @@ from checks.harness.verdict import until, within
 with founded(OperatedMesh) as mesh:
     def give_a_new_key():
         mesh.invite("hill")
-        until("the lab joins again", lambda: mesh.try_to_join("hill").returncode == 0)
-        mesh.restart("hill")
+        mesh.stop("hill")
+        until("the lab joins again", lambda: mesh.try_to_join("hill", "--old-machine-is-stopped").returncode == 0)
+        mesh.start("hill")
         mesh.deposit("hill", 2)
 
     def check_as_advised():

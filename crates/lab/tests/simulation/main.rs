@@ -21,6 +21,7 @@ mod half_done_lines;
 mod lines;
 mod lost_numbers;
 mod lost_policy;
+mod moved_node;
 mod node;
 mod operator;
 mod races;
