@@ -5,20 +5,25 @@ import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { saveTable } from "./download.js";
 import { fileOfPasted, isFasta, readFile } from "./files.js";
-import { aboutMesh } from "./gateway.js";
+import { aboutMesh, filterMarks } from "./gateway.js";
 import { offerLookups } from "./lookup-form.js";
 import { showResult, showVerdict } from "./result.js";
-import { Run } from "./run.js";
-import { forgetSavedRun, unfinishedRun } from "./saved-run.js";
+import { identityOf, Run } from "./run.js";
+import { forgetSavedRun, savedFile, savedNote } from "./saved-run.js";
 import { SpectrumList } from "./spectrum-list.js";
 import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
 import { showVariants } from "./variants.js";
 
 const REDRAW_MS = 300;
+/** The settings' form as it was when the saved run last went on. */
+const RUN_SETTINGS = "options of the run";
+/** A longer round trip leaves the labs too little of the default deadline. */
+const LONGEST_USUAL_TRIP_MS = 500;
 
-const list = new SpectrumList((result) => {
-  showResult(result);
+const list = new SpectrumList((result, by) => {
+  showResult(result, by !== "arrow");
   showCoverage(run, result);
+  if (by === "pointer" && matchMedia("(max-width: 800px)").matches) byId("result").scrollIntoView();
 });
 const about = aboutMesh().catch(() => ({}));
 about.then(({ terms }) => learnTerms(terms));
@@ -35,6 +40,10 @@ function say(id, text) {
   byId(id).hidden = !text;
 }
 
+/** The engine's advice names the command's flags. */
+const forThePage = (message) => message.replace("--deadline-ms", "deadline in the settings")
+  .replace("check the address in --url", "a proxy in front of it may have lost it. Try again in a minute, or tell your administrator");
+
 /** Runs one of the user's requests, in place of the one before. */
 async function attend(work) {
   latest.abort();
@@ -45,7 +54,7 @@ async function attend(work) {
     await work(signal);
   } catch (error) {
     if (signal.aborted) return;
-    say("error", error.message.replace("--deadline-ms", "deadline in the settings"));
+    say("error", forThePage(error.message));
     lacksToken = error.status === 401 || error.status === 403;
     if (lacksToken) byId("token").focus({ preventScroll: true });
     byId("error").scrollIntoView({ block: "nearest" });
@@ -67,6 +76,8 @@ async function open(file, signal, notes = []) {
   const spectra = [];
   const problems = [];
   let digest;
+  // Whoever chooses a file beside a finished result wants a new search.
+  if (run?.isFinished) forgetSavedRun();
   forget();
   try {
     digest = await readFile(file, (entries) => {
@@ -88,10 +99,13 @@ async function open(file, signal, notes = []) {
     notes.push(`${counted(problems.length, "entry was", "entries were")} left out:`, ...problems.slice(0, 5));
     if (/"[^"]*\d,\d/.test(problems[0])) notes.push("Write numbers with decimal points.");
   }
+  if (savedNote()?.hasAnswers && savedNote().identity.includes(digest) && savedNote().identity !== identityOf({ source: { digest }, options: chosenOptions(), token: typedToken() })) {
+    notes.push("The settings have changed since this file was last searched, so it starts afresh.");
+  }
   say("notice", spectra.length > 0 ? notes.join("\n") : "");
   byId("notice").classList.toggle("warning", problems.length > 0);
   if (spectra.length === 0) throw new Error([`${file.name} has no MS2 spectrum that can be searched.`, ...notes].join("\n"));
-  await start({ name: file.name, digest, spectra, leftOut: problems.length }, signal);
+  await start({ name: file.name, file, digest, spectra, leftOut: problems.length }, signal);
 }
 
 function chosenOptions() {
@@ -122,6 +136,7 @@ const isAsChosen = () => run.isFor(chosenOptions(), typedToken());
 
 function start(source, signal) {
   prepare(source);
+  byId("progress").scrollIntoView({ block: "nearest" });
   return goOn(signal);
 }
 
@@ -139,6 +154,7 @@ async function goOn(signal) {
   checkSettings();
   checkedToken();
   if (!isAsChosen()) prepare(run.source);
+  sessionStorage.setItem(RUN_SETTINGS, new URLSearchParams(new FormData(byId("options"))));
   const mine = run;
   let drawn = -Infinity;
   mine.isWorking = true;
@@ -225,9 +241,10 @@ function checkedToken() {
 function noteToken() {
   if (typedToken() === (sessionStorage.getItem("token") ?? "")) return;
   sessionStorage.setItem("token", typedToken());
-  if (unfinishedRun() && !run) say("notice", "");
+  if (savedNote() && !run) say("notice", "");
   forgetSavedRun();
-  closeLookup();
+  sessionStorage.removeItem("paste-form");
+  lookups.forgetAnswer();
   if (!run) return;
   latest.abort();
   if (run.results.length > 0) say("error", "The token has changed, so the results of the earlier one were cleared.");
@@ -237,6 +254,7 @@ function noteToken() {
 /** A new token restarts nothing but a search that was waiting for one. */
 function useToken() {
   noteToken();
+  if (typedToken()) lookups.resume();
   if (lacksToken && run && typedToken()) attend(goOn);
 }
 
@@ -260,25 +278,65 @@ function remember(form) {
 function searchPasted() {
   wantsPasted = true;
   attend(async (signal) => {
+    if (run?.isWorking) stop();
+    if (run?.results.length > 0) await checkBeforeClearing(signal);
+    if (run?.isFinished) forgetSavedRun();
     forget();
     await open(fileOfPasted(Object.fromEntries(new FormData(byId("paste-form")))), signal);
     if (!signal.aborted) byId("verdict").scrollIntoView({ block: "nearest" });
   });
 }
 
-function searchAgain() {
-  if (wantsPasted && byId("paste-form").elements.peaks.value.trim()) return searchPasted();
-  if (!run) return;
-  forgetSavedRun();
-  attend((signal) => start(run.source, signal));
+/** A mistake in the settings must not cost the result on show. Only the gateway knows all mistakes of a filter. */
+async function checkBeforeClearing(signal) {
+  checkSettings();
+  await filterMarks(checkedToken(), chosenOptions(), signal);
 }
 
-const closeLookup = offerLookups(byId("lookup-form"), byId("found"), () => ({ token: checkedToken(), deadline_ms: chosenOptions().deadline_ms, where: checkedFilter(chosenOptions().where) }));
+function searchAgain() {
+  if (!run) return;
+  attend(async (signal) => {
+    if (run.isWorking) stop();
+    if (run.results.length > 0) await checkBeforeClearing(signal);
+    forgetSavedRun();
+    await start(run.source, signal);
+  });
+}
+
+function stop() {
+  run.isWorking = false;
+  showRun();
+}
+
+/** After a reload, the settings are those of the saved run, and one that had finished is shown again. */
+async function bringRunBack() {
+  const note = savedNote();
+  if (!note?.hasAnswers) return;
+  if (!note.isFinished) return say("notice", `The search of ${note.name} was interrupted. Choose that file again, and it goes on where it stopped.`);
+  wantsPasted = false;
+  await attend(async (signal) => {
+    const file = await savedFile();
+    if (signal.aborted) return;
+    if (file) await open(file, signal);
+    else say("notice", `Choose ${note.name} again to see its result. Where your browser has kept the answers, that costs no budget.`);
+  });
+}
+
+/** The deadline runs in the browser, so it must allow for a slow line. */
+function allowForTheLine() {
+  const [{ requestStart, responseEnd }] = performance.getEntriesByType("navigation");
+  const [field, trip] = [byId("options").elements.deadline_ms, responseEnd - requestStart];
+  if (trip > LONGEST_USUAL_TRIP_MS) field.value = Math.min(field.max, 1000 * Math.ceil((Number(field.defaultValue) + 3 * trip) / 1000));
+}
+
+const lookups = offerLookups(byId("lookup-form"), byId("found"), () => ({ token: checkedToken(), deadline_ms: chosenOptions().deadline_ms, where: checkedFilter(chosenOptions().where) }));
 byId("token").value = sessionStorage.getItem("token") ?? "";
 takeLinkedToken();
-if (unfinishedRun()?.hasAnswers) say("notice", `The search of ${unfinishedRun().name} was interrupted. Choose that file again, and it goes on where it stopped.`);
+if (savedNote()?.hasAnswers) sessionStorage.setItem("options", sessionStorage.getItem(RUN_SETTINGS) ?? "");
+allowForTheLine();
 remember(byId("options"));
 remember(byId("paste-form"));
+bringRunBack();
 // The filter stands outside its form, so its events do not reach that.
 byId("options").elements.where.oninput = () => byId("options").dispatchEvent(new Event("input"));
 window.onhashchange = takeLinkedToken;
@@ -293,7 +351,8 @@ byId("options").addEventListener("invalid", () => (byId("settings").open = true)
 byId("use-settings").onclick = searchAgain;
 byId("options").onsubmit = (event) => {
   event.preventDefault();
-  searchAgain();
+  if (wantsPasted && byId("paste").open && byId("paste-form").elements.peaks.value.trim()) searchPasted();
+  else searchAgain();
 };
 byId("with-isotopes").onclick = () => {
   byId("options").elements.isotope_errors.value = "0, 1, 2";
@@ -307,10 +366,7 @@ byId("variants-fasta").onchange = ({ target }) => {
   target.value = "";
 };
 byId("go-on").onclick = () => attend(goOn);
-byId("stop").onclick = () => attend(() => {
-  run.isWorking = false;
-  showRun();
-});
+byId("stop").onclick = () => attend(stop);
 byId("download-table").onclick = () => saveTable(fileNameOf(run, "hits"), hitTable(run));
 byId("download-matches").onclick = () => saveTable(fileNameOf(run, "psms"), matchTable(run));
 byId("example").onclick = () => attend(openExample);

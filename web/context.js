@@ -44,6 +44,9 @@ export function checkedFilter(where) {
 /** @param {Where | undefined} where */
 export const filterNote = (where) => (where ? `Only the deposits with ${conditionsOf(where).join("; ")} were used.` : "");
 
+/** For a look-up with a filter that has found nothing. */
+export const FILTER_DOUBT = "A misspelt value keeps no deposit, so check the filter, or look up without it.";
+
 /**
  * @param {Pick<Hit, "lab" | "deposit">} hit
  * @param {Covering} answer

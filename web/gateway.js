@@ -31,7 +31,7 @@ async function call(path, token, timeoutMs, request = {}) {
       signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), request.signal].filter(Boolean)),
     });
     if (response.ok) return await response.json();
-    const problem = await response.json().catch(() => ({ detail: response.statusText }));
+    const problem = await response.json().catch(() => ({ detail: `A proxy in front of the gateway answered with the status ${response.status}. Try again in a minute, or tell your administrator.` }));
     const refusal = new Refusal(response.status, problem.detail);
     refusal.fits = problem.fits;
     refusal.retryAfter = problem.fits ? 0 : Number(response.headers.get("Retry-After"));
@@ -40,7 +40,8 @@ async function call(path, token, timeoutMs, request = {}) {
     request.signal?.throwIfAborted();
     if (error instanceof Refusal) throw error;
     if (response?.ok && error instanceof TypeError) throw new CutShort("The answer was cut short. Raise the deadline in the settings.");
-    throw new NoAnswer(`The gateway gave no answer (${error.message}). Try again, or use another.`);
+    throw new NoAnswer(error.name === "TimeoutError" ? "The gateway gave no answer in time. On a slow line, raise the deadline in the settings." :
+      "The gateway gave no answer. Check your network, and try again.");
   }
 }
 

@@ -14,14 +14,15 @@ import { describeProteins } from "./protein-map.js";
  * @param {HTMLFormElement} form
  * @param {HTMLElement} card Where the answer goes.
  * @param {() => Caller} caller It fails if there is no token.
- * @returns {() => void} Ends the look-up, and takes its answer away.
+ * @returns {{forgetAnswer: () => void, resume: () => void}} For a new token. A look-up that had none is kept, and can be resumed.
  */
 export function offerLookups(form, card, caller) {
   let latest = new AbortController();
+  let lacksToken = false;
   const close = html("button", { class: "link" }, "Close");
   close.onclick = () => {
     latest.abort();
-    card.hidden = true;
+    [card.hidden, lacksToken] = [true, false];
   };
   form.onreset = () => close.click();
   form.onsubmit = async (event) => {
@@ -31,15 +32,16 @@ export function offerLookups(form, card, caller) {
     const { signal } = latest;
     const [title, outcome] = [html("h2"), html("div", { role: "status" }, "Asking every lab…")];
     card.replaceChildren(html("div", { class: "heading" }, title, close), outcome);
-    card.hidden = false;
+    [card.hidden, lacksToken] = [false, false];
     try {
       outcome.replaceChildren(...(await answerTo(new FormData(form), { ...caller(), signal }, title, outcome)));
     } catch (error) {
+      if (!signal.aborted) lacksToken = error instanceof Error && "status" in error && (error.status === 401 || error.status === 403);
       outcome.replaceChildren(html("p", { class: "warning" }, error instanceof Error ? error.message : String(error)));
     }
-    if (!signal.aborted) title.scrollIntoView({ block: "nearest" });
+    if (!signal.aborted) card.scrollIntoView({ block: "nearest" });
   };
-  return () => close.click();
+  return { forgetAnswer: () => lacksToken || close.click(), resume: () => lacksToken && form.requestSubmit() };
 }
 
 /**

@@ -1,6 +1,6 @@
 // Which labs hold a peptide. Labs charge for a look-up, so it waits for a click.
 
-import { countsInWords, countsOf, filterNote } from "./context.js";
+import { countsInWords, countsOf, FILTER_DOUBT, filterNote } from "./context.js";
 import { byId, counted, grouped, html } from "./dom.js";
 import { lookUp } from "./gateway.js";
 import { whyUnanswered } from "./run-coverage.js";
@@ -29,8 +29,10 @@ export function describe(answer, where) {
   const covered = Object.keys(coverage.covered).length;
   if (covered === 0) return [html("p", { class: "warning" }, `No lab answered. ${whyUnanswered(answer)}`)];
   if (labs.length === 0 && warnings.length > 0 && status === "complete") return [html("p", { class: "warning" }, `The peptide may be misspelt. ${warnings.join(" ")}`)];
+  const isDoubtful = Boolean(where) && labs.length + other_forms.length === 0;
   const summary = [
-    `${status === "complete" ? "Complete" : "Partial"}: it is at ${grouped(labs.length)} of the ${counted(covered, "lab")} covered.`,
+    isDoubtful ? `No deposit that the filter keeps has it, at the ${counted(covered, "lab")} covered. ${FILTER_DOUBT}` :
+      `${status === "complete" ? "Complete" : "Partial"}: it is at ${grouped(labs.length)} of the ${counted(covered, "lab")} covered.`,
     other_forms.length > 0 ? `Other forms of its sequence are at ${grouped(other_forms.length)}.` : "",
     gapsOf(Object.entries(coverage.missing), coverage.stale_members),
     filterNote(where),
@@ -41,7 +43,7 @@ export function describe(answer, where) {
   const others = other_forms.flatMap((count) =>
     Object.entries(count.forms).map(([form, spectra], i) => [i === 0 ? labOf(count) : count.lab, form, grouped(spectra), contacts[count.lab] ?? ""]));
   return [
-    html("p", { class: status === "complete" ? "" : "warning" }, summary.filter(Boolean).join(" ")),
+    html("p", { class: status === "complete" && !isDoubtful ? "" : "warning" }, summary.filter(Boolean).join(" ")),
     tableOf(["Lab", "Spectra", "Contact"], rows),
     tableOf(["Lab", "Other form", "Spectra", "Contact"], others),
   ];

@@ -3,6 +3,9 @@
 import { html, svg } from "./dom.js";
 
 const MARGIN = { left: 44, right: 12, top: 22, bottom: 40 };
+/** For each key, how far the two ends move, as shares of the range on show. */
+const MOVES = { "+": [0.25, -0.25], "=": [0.25, -0.25], "-": [-0.5, 0.5], ArrowLeft: [-0.25, -0.25], ArrowRight: [0.25, 0.25] };
+const NARROWEST_MZ = 0.5;
 const SUPERSCRIPTS = ["", "", "²⁺", "³⁺"];
 
 export class Plot {
@@ -17,6 +20,7 @@ export class Plot {
     new ResizeObserver(() => this.#draw()).observe(element);
     element.addEventListener("pointerdown", (event) => this.#brush(event));
     element.addEventListener("dblclick", () => this.zoomTo(null));
+    element.addEventListener("keydown", (event) => this.#moveBy(event));
   }
 
   /** Both are annotated peaks, highest first. `library` may be null. */
@@ -31,10 +35,27 @@ export class Plot {
     this.#draw();
   }
 
+  #wholeRange() {
+    return rangeOf([...this.#query, ...(this.#library ?? [])]);
+  }
+
+  #moveBy(event) {
+    const move = MOVES[event.key];
+    if (event.ctrlKey || event.metaKey || event.altKey || !(move || event.key === "0")) return;
+    event.preventDefault();
+    if (!move) return this.zoomTo(null);
+    const whole = this.#wholeRange();
+    const shown = this.#zoom ?? whole;
+    const [low, high] = shown.map((end, i) => end + move[i] * (shown[1] - shown[0]));
+    const width = Math.min(high - low, whole[1] - whole[0]);
+    const start = Math.max(whole[0], Math.min(low, whole[1] - width));
+    if (width >= NARROWEST_MZ) this.zoomTo([start, start + width]);
+  }
+
   #draw() {
     const { width, height } = this.#element.getBoundingClientRect();
     if (width === 0) return;
-    const [low, high] = this.#zoom ?? rangeOf([...this.#query, ...(this.#library ?? [])]);
+    const [low, high] = this.#zoom ?? this.#wholeRange();
     const [left, right, bottom] = [MARGIN.left, width - MARGIN.right, height - MARGIN.bottom];
     const x = (mz) => left + ((mz - low) / (high - low)) * (right - left);
     this.#mzAt = (at) => low + ((at - left) / (right - left)) * (high - low);

@@ -1,6 +1,6 @@
 // Which labs hold which parts of some proteins: a bar for each lab, filled where it holds a peptide.
 
-import { countsInWords, filterNote } from "./context.js";
+import { countsInWords, FILTER_DOUBT, filterNote } from "./context.js";
 import { counted, grouped, html, svg } from "./dom.js";
 import { saveTable } from "./download.js";
 import { gapsOf, tableOf } from "./lookup.js";
@@ -26,6 +26,7 @@ export function describeProteins(found, name) {
     ...[...coverage.declined.values()].map(({ detail }) => detail),
     coverage.isUneven ? "They were not all looked up in the same deposits." : "",
     filterNote(found.where),
+    found.where && [...found.labs.values()].flat().length === 0 ? FILTER_DOUBT : "",
   ];
   const download = html("button", { id: "download-peptides", class: "link" }, "Download all peptides as TSV");
   download.onclick = () => saveTable(`${name}.peptides.tsv`, peptideTable(found));

@@ -18,8 +18,8 @@ const libraryPeaks = new WeakMap();
 /** The result on show, its hits as they were then, and the place of the chosen one or null. */
 let chosen = null;
 
-/** Only a confident match is drawn on the spectrum unasked. */
-export function showResult(result) {
+/** Only a confident match is drawn on the spectrum unasked. Without `wantsPeaks`, the library's peaks wait for a click. */
+export function showResult(result, wantsPeaks = true) {
   const { spectrum, hits } = result;
   byId("welcome").hidden = true;
   byId("result").hidden = false;
@@ -32,7 +32,7 @@ export function showResult(result) {
   ].filter(Boolean).join(" · ");
   rows.replaceChildren(...hits.map((hit, place) => rowOf(hit, place, result)));
   plot.zoomTo(null);
-  choose(result, isConfident(result) ? bestPlaceOf(result) : null);
+  choose(result, isConfident(result) ? bestPlaceOf(result) : null, wantsPeaks);
 }
 
 export function showVerdict() {
@@ -41,7 +41,7 @@ export function showVerdict() {
   const { label, reason, standing } = verdictOf(result, place);
   byId("verdict").replaceChildren(html("b", {}, `${label}. `), [reason, gapOf(result)].filter(Boolean).join("\n"));
   byId("result").className = standing;
-  const caption = [result.spectrum.id, label, hits[place]?.peptide, gapOf(result) && "partial coverage"].filter(Boolean).join(" · ");
+  const caption = [result.spectrum.id, [label, hits[place]?.peptide, gapOf(result) && "partial coverage"].filter(Boolean).join(" · ")];
   byId("download-plot").onclick = () => downloadPlot(byId("plot"), caption);
 }
 
@@ -61,7 +61,7 @@ function rowOf(hit, place, result) {
   return row;
 }
 
-async function choose(result, place) {
+async function choose(result, place, wantsPeaks = true) {
   const { spectrum, hits, answer, options, token } = result;
   const [hit, mine] = [hits[place], (chosen = { result, hits, place })];
   // The last spectrum's plot must not stand under this one's title while the gateway is asked.
@@ -87,6 +87,11 @@ async function choose(result, place) {
   const query = annotate(spectrum, ions, reach);
   showSequence(byId("sequence"), residues, query);
   plot.show(query, null);
+  if (!wantsPeaks && !libraryPeaks.has(hit)) {
+    const button = html("button", { class: "link" }, "Show the library's peaks.");
+    button.onclick = () => choose(result, place);
+    return byId("mirror-note").replaceChildren(button);
+  }
 
   try {
     if (!libraryPeaks.has(hit)) libraryPeaks.set(hit, await peaksOf(token, hit));
@@ -94,7 +99,7 @@ async function choose(result, place) {
     plot.show(query, annotate(libraryPeaks.get(hit), ions, reach));
     byId("mirror-note").textContent = `Below the axis: the peaks that were scored, shown by ${hit.lab}.`;
   } catch (error) {
-    if (chosen === mine) byId("mirror-note").textContent = `No mirror plot: ${error.message}.`;
+    if (chosen === mine) byId("mirror-note").textContent = `No mirror plot: ${error.message.replace(/\.$/, "")}.`;
   }
 }
 

@@ -28,6 +28,8 @@ export class Run {
   #marks = {};
   /** The filter may have kept other deposits for some batches than for others. */
   #mayBeCorrected = false;
+  /** @type {SavedRun | undefined} */
+  #saved;
 
   /**
    * @param {Source} source
@@ -58,29 +60,51 @@ export class Run {
   async goOn(deadline_ms, signal, onProgress) {
     this.options = { ...this.options, deadline_ms };
     const { options, token } = this;
-    const [how, wasFinished] = [{ options, token, signal, onProgress }, this.isFinished];
+    const [wasFinished, batches, qValues] = [this.isFinished, [...this.batches], this.results.map((result) => result.qValues)];
     this.isFinished = false;
     for (const result of this.results) result.qValues = undefined;
+    try {
+      await this.#finish(wasFinished, { options, token, signal, onProgress });
+    } catch (error) {
+      // The verdicts still stand if no answer has changed.
+      if (wasFinished && !signal.aborted && this.batches.every((batch, i) => batch === batches[i])) {
+        this.isFinished = true;
+        for (const [i, result] of this.results.entries()) result.qValues = qValues[i];
+      }
+      throw error;
+    }
+  }
+
+  /**
+   * @param {boolean} wasFinished
+   * @param {How} how
+   */
+  async #finish(wasFinished, how) {
+    const { token, signal } = how;
     const saved = wasFinished ? null : await this.#restore(how);
     const now = await this.#renew(how);
     if (!saved) await this.#askAgain(this.batches.filter(({ answer }) => answer.status !== "complete"), losesNothing, how);
     else await this.#searchRest(saved, how);
     this.#mayBeCorrected ||= (await this.#checkFilter(how)).corrected.size > 0;
     this.#sumCoverage();
-    if (now) this.coverage.isUneven ||= this.batches.some(({ answer }) => hasGrown(answer.coverage, now));
+    const hasNewAnswers = wasFinished || this.restored < this.results.length;
+    if (now && hasNewAnswers) this.coverage.isUneven ||= this.batches.some(({ answer }) => hasGrown(answer.coverage, now));
     const competed = this.results.filter((result) => result.assessment?.winner);
     if (competed.length > 0) {
       const qValues = await qValuesOf(token, competed.map((result) => result.assessment?.winner), signal);
       for (const [i, result] of competed.entries()) result.qValues = qValues[i];
     }
+    const isUnanswered = this.coverage.unanswered === this.results.length;
+    await (isUnanswered ? forgetSavedRun() : this.#saved?.finish(this.source.file));
+    signal.throwIfAborted();
     this.isFinished = true;
-    forgetSavedRun();
-    if (this.coverage.unanswered === this.results.length) throw unanswered(this.batches[0].answer);
+    if (isUnanswered) throw unanswered(this.batches[0].answer);
   }
 
   /** @param {How} how */
   async #restore(how) {
     const saved = new SavedRun(this.source.name, identityOf(this));
+    this.#saved = saved;
     for (;;) {
       const answer = await saved.answerFrom(this.results.length);
       how.signal.throwIfAborted();
@@ -153,7 +177,10 @@ export class Run {
       if (endOf(part) < endOf(earlier)) return;
       if (parts.every((each) => mayReplace(each.answer, earlier.answer))) {
         this.batches.splice(this.batches.indexOf(earlier), 1, ...parts);
-        for (const each of parts) this.#keep(each);
+        for (const each of parts) {
+          this.#keep(each);
+          this.#saved?.keep(each.first, each.answer);
+        }
         this.#sumCoverage();
       }
       batches.shift();
@@ -191,7 +218,7 @@ export class Run {
  * All that the hits depend on. The deadline decides only which labs are missing, and each answer names those.
  * @param {Pick<Run, "source" | "options" | "token">} run
  */
-const identityOf = ({ source, options, token }) => JSON.stringify([source.digest, { ...options, deadline_ms: undefined }, token]);
+export const identityOf = ({ source, options, token }) => JSON.stringify([source.digest, { ...options, deadline_ms: undefined }, token]);
 
 /** @param {Batch} batch */
 const endOf = ({ first, answer }) => first + answer.results.length;

@@ -41,7 +41,7 @@ export class SpectrumList {
       if (!next) return;
       event.preventDefault();
       next.focus();
-      next.click();
+      this.choose(this.#drawn[[...list.children].indexOf(next)], "arrow");
     };
   }
 
@@ -60,10 +60,11 @@ export class SpectrumList {
     list.scrollTop = (list.querySelector("[aria-current=true]")?.offsetTop ?? 0) - list.clientHeight / 2;
   }
 
-  choose(result) {
+  /** `by` is "arrow" or "pointer" if the user chose it so. */
+  choose(result, by) {
     this.chosen = result;
     this.#markChosen();
-    this.#onChoice(result);
+    this.#onChoice(result, by);
   }
 
   draw() {
@@ -113,7 +114,7 @@ export class SpectrumList {
       html("span", { class: "minor" }, result.spectrum.id.replace(THERMO_PREFIX, "")),
       html("span", { class: "partial" }, result.answer.status === "partial" ? "partial" : ""),
     );
-    item.onclick = () => this.choose(result);
+    item.onclick = ({ detail }) => this.choose(result, detail > 0 ? "pointer" : undefined);
     return item;
   }
 }

@@ -7,6 +7,8 @@ import { counted, grouped } from "./dom.js";
 import { whyUnanswered } from "./run-coverage.js";
 
 const MOST_NAMED_MISSING = 5;
+/** With no decoy at all, the estimate is one wrong match, which says nothing of so few. */
+const FEWEST_FOR_A_RATE = 20;
 const DOUBTS = {
   confident: "The decoys show that chance gives as good a match among so many spectra.",
   weak: "The best match has too few b and y ions, or another peptide fits almost as well.",
@@ -76,6 +78,7 @@ export function tallyOf(results) {
   const counts = `${grouped(confident.length - candidates.length)} identified at 1% FDR, and ${counted(candidates.length, "candidate")}.`;
   if (candidates.length === 0) return counts;
   if (!candidates[0].qValues) return `${counted(candidates.length, "candidate")} so far. Error rates need the whole run.`;
+  if (confident.length < FEWEST_FOR_A_RATE) return `${counts} So few matches have no error rate: judge each by its ions.`;
   const wrong = Math.ceil(100 * candidates.reduce((most, result) => Math.max(most, result.qValues.q_value), 0));
   return `${counts} Decoys estimate that ${wrong}% of these ${grouped(confident.length)} are wrong, and the real share can be twice that or more.`;
 }

@@ -1,4 +1,4 @@
-"""Both clients against a gateway that speaks TLS."""
+"""Each client against a gateway that speaks TLS."""
 
 import re
 import socket
@@ -62,3 +62,12 @@ def test_the_command_passes_over_a_gateway_that_it_cannot_trust(mesh, secure, qu
 def test_the_package_passes_over_a_gateway_that_it_cannot_trust(mesh, secure, queries):
     client = spectramesh.Client([secure[0], mesh.manifest["gateways"][0]], mesh.token)
     assert client.search(queries, deadline_ms=PATIENT)[0].hits[0].peptide == "LVNELTEFAK"
+
+
+def test_the_page_searches_over_https(mesh, secure, queries, browser):
+    with browser.new_page(ignore_https_errors=True) as page:
+        page.goto(f"{secure[0]}/#token={mesh.token}")
+        page.locator("#options [name=deadline_ms]").evaluate(f"field => field.value = {PATIENT}")
+        page.set_input_files("#file", queries)
+        page.locator("#status", has_text="Complete").wait_for(timeout=120_000)
+        assert "LVNELTEFAK" in page.text_content("#hits")

@@ -125,7 +125,7 @@ def interrupted(page, run):
     return after_batches(page, 0, lambda request: request.continue_())
 
 
-def test_a_run_goes_on_after_a_reload_and_leaves_nothing_behind(page, tmp_path):
+def test_a_run_goes_on_after_a_reload_and_a_new_search_deletes_its_answers(page, tmp_path):
     run = run_of(tmp_path, 350)
     seen = interrupted(page, run)
     assert "lab-0000" not in page.evaluate("async () => (await caches.match('answers/0')).text()")
@@ -134,9 +134,11 @@ def test_a_run_goes_on_after_a_reload_and_leaves_nothing_behind(page, tmp_path):
     expect(page.locator("#progress")).to_have_text("350 of 350 searched, 200 of them earlier")
     resumed = saved(page)
     assert len(seen) == 2
-    eventually(lambda: page.evaluate("caches.keys()") == [], "the answers are deleted")
+    (kept,) = page.evaluate("caches.keys()")
+    assert "BEGIN IONS" not in page.evaluate("async () => (await caches.match('file')).text()")
     page.set_input_files("#file", run)
     expect(page.locator("#progress")).to_have_text("350 of 350 searched")
+    eventually(lambda: kept not in page.evaluate("caches.keys()"), "the answers are deleted")
     assert saved(page) == resumed and len(seen) == 6
 
 
@@ -220,7 +222,7 @@ def test_a_spectrum_without_a_match_is_listed_with_its_best_score(page, queries)
 
 def test_a_match_without_an_error_rate_is_only_a_candidate(page, queries):
     page.set_input_files("#file", queries)
-    expect(page.locator("#counts")).to_contain_text("0 identified at 1% FDR, and 2 candidates. Decoys estimate")
+    expect(page.locator("#counts")).to_contain_text("0 identified at 1% FDR, and 2 candidates. So few matches have no error rate")
     expect(page.locator("#verdict")).to_contain_text("no assured error rate")
     expect(page.locator("#spectra .strong")).to_have_count(0)
 

@@ -13,6 +13,8 @@ use crate::precursor;
 const FEWEST_ERRORS: usize = 10;
 /// The share of the precursor tolerance by which the median error may be off centre.
 const CENTRED_SHARE: f64 = 0.3;
+/// With no decoy at all, the estimate is one wrong match, which says nothing of so few.
+const FEWEST_FOR_A_RATE: usize = 20;
 /// About this share of confident matches are near-isomers, whatever the q-values say.
 const LEAST_ERROR: f64 = 0.005;
 
@@ -87,7 +89,13 @@ pub fn rate_warnings(q_values: &[QValues], fdr: f64) -> Vec<String> {
     let of_confident = q_values.iter().filter(|it| it.confident).map(|it| it.q_value);
     let (confident, error) = (of_confident.clone().count(), of_confident.reduce(f64::max));
     let mut warnings = Vec::new();
-    if let Some(error) = error.filter(|&error| error > fdr) {
+    let error = error.filter(|&error| error > fdr);
+    if error.is_some() && confident < FEWEST_FOR_A_RATE {
+        warnings.push(format!(
+            "The confident matches, {confident} in all, are too few for an error rate. Treat a match \
+             that is not identified as a candidate, and confirm it."
+        ));
+    } else if let Some(error) = error {
         warnings.push(format!(
             "Of the {confident} confident matches, the decoys estimate that {:.1}% are wrong, which \
              is more than --fdr {fdr}. In a run with few true matches the real share can be twice \
