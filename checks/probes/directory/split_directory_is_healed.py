@@ -8,7 +8,6 @@ With the argument `control` no replica skips anything, and none may be in doubt.
 import json
 import os
 import shutil
-import signal
 import sys
 import time
 
@@ -18,7 +17,7 @@ from checks.harness.nodes import all_well, directory_metric, health, is_well, le
 from checks.harness.scene import end_node, staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry, query_of
 from checks.harness.verdict import need, until, within
-from checks.probes.kits.split_kit import correct_and_withdraw, restart_as, seal_a_volume
+from checks.probes.kits.split_kit import correct_and_withdraw, pass_the_lead, restart_as, seal_a_volume
 
 IS_CONTROL = "control" in sys.argv
 
@@ -45,13 +44,7 @@ def split(mesh, is_majority_wrong):
     with paused(*mesh.nodes("gateway")):
         start(mesh, short)
         until_healthy(short)
-        for nth in range(15):
-            end_node(former := leader_of(replicas), signal.SIGKILL if nth else signal.SIGTERM)
-            if leader_of([node for node in replicas if node is not former]) is short:
-                break
-            start(mesh, former)
-            until_healthy(former)
-        need("the replica that was down leads", leader_of(replicas) is short)
+        former = pass_the_lead(mesh, short)
         until("a receipt", lambda: mesh.deposit(1, entry("PEPTIDEWWK")) == 201)
     if is_majority_wrong:
         shutil.rmtree(former["data_dir"])

@@ -7,16 +7,15 @@ Once every node is upgraded, either every gateway finds the deposit, or the oper
 With the argument `control` the follower misses nothing."""
 import json
 import os
-import signal
 import sys
 import time
 
 from checks.harness.client import call
 from checks.harness.nodes import all_well, health, is_well, leader_of, paused, until_healthy
-from checks.harness.scene import end_node, staged, start, stop, upgrade_stopped
+from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import entry, query_of
 from checks.harness.verdict import need, until, within
-from checks.probes.kits.split_kit import correct_and_withdraw, seal_a_volume
+from checks.probes.kits.split_kit import correct_and_withdraw, pass_the_lead, seal_a_volume
 
 
 def finds(gateway):
@@ -41,13 +40,7 @@ with staged("--labs", 2, "--gateways-per-region", 4, binary=OLD) as mesh:
     until_healthy(short)
     time.sleep(2)
     with paused(*gateways):
-        for nth in range(15):
-            end_node(former := leader_of(replicas), signal.SIGKILL if nth else signal.SIGTERM)
-            if leader_of([node for node in replicas if node is not former]) is short:
-                break
-            start(mesh, former)
-            until_healthy(former)
-        need("the replica that was down leads", leader_of(replicas) is short)
+        former = pass_the_lead(mesh, short)
         until("a receipt", lambda: mesh.deposit(1, entry("PEPTIDEWWK")) == 201)
     time.sleep(3)
     upgrade_stopped(mesh)

@@ -3,9 +3,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.machine import BINARY
+from checks.harness.nodes import leader_of, paused, until_healthy
 from checks.harness.scene import end_node, start
 from checks.harness.spectra import library
-from checks.harness.verdict import until
+from checks.harness.verdict import unstaged, until
 
 
 def seal_a_volume(mesh):
@@ -24,3 +25,22 @@ def restart_as(mesh, node, binary=BINARY):
     end_node(node)
     node["argv"][0] = binary
     start(mesh, node)
+
+
+def pass_the_lead(mesh, heir):
+    """Returns the replica that led before, which is stopped.
+
+    A leader that stops hands over to the replica that it has heard last.
+    An election would not do: a replica draws its timeout once, and may lose every time."""
+    replicas = mesh.nodes("directory")
+    for _ in range(15):
+        former = leader_of(replicas)
+        others = [node for node in replicas if node is not former]
+        with paused(*(node for node in others if node is not heir and former is not heir)):
+            time.sleep(0.4)
+            end_node(former)
+        if leader_of(others) is heir:
+            return former
+        start(mesh, former)
+        until_healthy(former)
+    unstaged(f"{heir['name']} leads")
