@@ -87,8 +87,8 @@ def summary(outcomes: list[Outcome]) -> Iterator[str]:
     is_rust_well = all(each.is_acceptable for each in outcomes if each.job.label == "rust" or each.job.name == "rust-tests")
     yield f"Rust:\ntest result: {'ok' if is_rust_well else 'FAILED'}. {rust}"
     yield "Python: " + ", ".join(f"{total('py', '=+ .* in [0-9].* =+', word)} {word}" for word in ("passed", "failed", "error", "skipped"))
-    failed = sum(not each.is_acceptable for each in outcomes)
-    yield f"All jobs: {len(outcomes) - failed} passed, {failed} failed"
+    passed, failed = sum(each.has_run_well for each in outcomes), sum(not each.is_acceptable for each in outcomes)
+    yield f"All jobs: {passed} passed, {failed} failed, {len(outcomes) - passed - failed} skipped"
 
 
 def main() -> int:

@@ -10,7 +10,7 @@ from dataclasses import replace
 from . import costs, earlier, known_issues, report
 from .catalogue import FILES, LOGS, PROBES, ROOT, TARGET, Catalogue, Probe
 from .imports import broken_imports
-from .job import Job
+from .job import Job, Kind
 from .schedule import PLACES_PER_SET
 
 LAST_RELEASE = "bdb559a3"
@@ -77,7 +77,7 @@ def probe_jobs(chosen: list[tuple[Probe, bool]], is_each_alone: bool) -> Iterato
 def check_job(name: str, flags: list[str]) -> Job:
     shutil.rmtree(record := LOGS / name, ignore_errors=True)
     command = [sys.executable, "-B", "-m", "checks.promises", *flags, "--keep-failure-in", str(record)]
-    return Job(name, "check", command, usual_seconds=400, places=2 * PLACES_PER_SET, time_limit_s=CHECK_LIMIT_S)
+    return Job(name, "check", command, usual_seconds=400, places=2 * PLACES_PER_SET, time_limit_s=CHECK_LIMIT_S, kind=Kind.TEST)
 
 
 def check_jobs(extent: str | None) -> Iterator[Job]:

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 
 from .catalogue import LOGS
-from .job import LACKS_DATA, Job, Kind, Launcher, Outcome
+from .job import LACKS_DATA, NOT_RUN, Job, Kind, Launcher, Outcome
 from .schedule import Cores, run_all
 
 LINES_OF_A_PROBE, LINES_OF_OTHER_JOBS = 25, 100
@@ -21,11 +21,11 @@ def run(jobs: list[Job]) -> list[Outcome]:
         print(f"{minutes:2}:{seconds:02} {outcome}", flush=True)
         outcomes.append(outcome)
 
-    shown = [each for each in outcomes if each.seconds and (not each.is_acceptable or each.job.label == "check")]
-    for each in sorted(shown, key=lambda each: not each.is_acceptable):
+    failures_last = sorted((each for each in outcomes if each.verdict != NOT_RUN), key=lambda each: not each.is_acceptable)
+    for each in (each for each in failures_last if not each.is_acceptable or each.job.label == "check"):
         print(f"\n{each}, in {each.log}:")
         print(*(f"    {line[:1000]}" for line in excerpt(each)), sep="\n")
-    print("", *(each for each in outcomes if each.verdict.isupper() and each.seconds), sep="\n")
+    print("", *(each for each in failures_last if each.verdict.isupper()), sep="\n")
     if launcher.failures.exists():
         print(f"What the failed jobs printed is kept in {launcher.failures}.")
     if lacking := sum(each.verdict == LACKS_DATA for each in outcomes):
