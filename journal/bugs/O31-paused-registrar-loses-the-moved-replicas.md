@@ -12,7 +12,9 @@ The registrar read `replicas.json` and `admin.toml` once.
 
 ## Fix
 
-It reads both again whenever no replica answers, and tries their addresses in turn.
+It reads both every 2 s, and takes up any address that is new there.
+
+We first had it try their addresses in turn whenever no replica answered. While all replicas were stopped, it then forgot the right ones, just when they came to ask it (`backup_from_before_a_move_does_not_start`).
 
 ## Tests
 

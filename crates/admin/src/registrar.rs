@@ -73,16 +73,17 @@ impl Registrar {
     /// A revoked replica could otherwise hand it a roster that lacks other revocations.
     async fn keep_hearing(self: Arc<Self>, endpoint: Endpoint) {
         let hearing = Hearing::new(&endpoint, self.folder.replicas.clone());
-        for round in 0usize.. {
+        let mut noted = self.folder.replicas.candidates();
+        loop {
             tokio::time::sleep(HEAR_EVERY).await;
-            // A command may have noted where they have moved, or the administrator. Each gets a turn.
-            if !self.folder.hear_through(&hearing, &endpoint).await
-                && let Ok(now) = AdminFolder::open(&self.folder.path)
-            {
-                let in_turn = |all: Vec<String>| all.into_iter().cycle().nth(round % 2);
-                let noted = Vec::from_iter(now.replicas.candidates().into_iter().map(in_turn));
-                self.folder.replicas.learn(&noted);
+            // A command or the administrator may have noted a move that this process has missed.
+            if let Ok(now) = AdminFolder::open(&self.folder.path) {
+                let before = std::mem::replace(&mut noted, now.replicas.candidates());
+                let new = (noted.iter().zip(&before))
+                    .map(|(now, before)| now.iter().rfind(|it| !before.contains(it)).cloned());
+                self.folder.replicas.learn(&Vec::from_iter(new));
             }
+            self.folder.hear_through(&hearing, &endpoint).await;
         }
     }
 

@@ -69,15 +69,14 @@ impl AdminFolder {
         self.hear_through(&hearing, endpoint).await;
     }
 
-    /// It also learns where the replicas are, and asks again if one has moved. Says whether any answered.
-    pub(crate) async fn hear_through(&self, hearing: &Hearing, endpoint: &Endpoint) -> bool {
+    /// It also learns where the replicas are, and asks again if one has moved.
+    pub(crate) async fn hear_through(&self, hearing: &Hearing, endpoint: &Endpoint) {
         hearing.ask().await;
         let chart = hearing.chart().await.inspect(|chart| self.note_aggregators(chart));
-        if chart.as_ref().is_some_and(|chart| self.follow_replicas(chart)) {
+        if chart.is_some_and(|chart| self.follow_replicas(&chart)) {
             hearing.ask().await;
         }
         self.remember(endpoint.revoked());
-        chart.is_some()
     }
 
     pub(crate) fn known_revoked(&self) -> anyhow::Result<Revoked> {
