@@ -14,6 +14,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [names-and-all-clears.md](names-and-all-clears.md) | A name is given once, a looser policy names its version, and commands say who has not heard |
 | [file-formats.md](file-formats.md) | Our own readers, and the files that real tools write |
 | [corrected-readers.md](corrected-readers.md) | How a reader can be corrected without changing, doubling or reviving a deposit |
+| [fifth-revision.md](fifth-revision.md) | Giving a library's entries their peptides' m/z, reading Parquet, and still restoring what 0.4.0 read |
 | [readers-between-levels.md](readers-between-levels.md) | Correcting the readers with no new revision, and still restoring what 0.3.0 read |
 | [lines.md](lines.md) | How a replacement finishes by itself, and how a withdrawal ends it |
 | [dialects.md](dialects.md) | Each engine's table declared, and its matches held against their masses and ions |

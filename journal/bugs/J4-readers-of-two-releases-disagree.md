@@ -7,6 +7,8 @@ Both came from [correcting the readers between two levels](../readers-between-le
 | J4 | A deposit is replaced at a new node, and loses its decoy. The same request at a node of 0.3.0 replaces it again, and the decoy is back. That node's receipt even advises it | 0.3.0 takes every other reading of a file for an earlier one |
 | J16 | A lost run whose table is now read otherwise or refused is not restored by today's command. Nor is a converted library that is now refused, or whose deposit was itself a replacement | The readers of identifications keep no rules of 0.3.0. The command tries a library's old reading only after the lab has named its sources |
 
+A run of 0.4.0 that is read otherwise is restored, since [its rules are kept](../fifth-revision.md). The two other cases hold for 0.4.0 too.
+
 ## What was considered for J4
 
 | Option | Why not |

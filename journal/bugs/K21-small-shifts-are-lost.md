@@ -1,14 +1,39 @@
 # K21: A small shift that few ions show passes for an isotope peak
 
-It is what [the fix of R19](R19-ions-show-another-form.md) left, as its developer measured. It is open.
+It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest [has no cure](../../docs/reference/inherent-limits.md#files).
 
-An engine takes a deamidation for an isotope peak, and states no difference in mass. If under three sharp peaks show the shift, the plain peptide is saved. That happened to 45 of 103 real matches from whose labels we had removed a deamidation.
-It always happens to an ion trap's spectra, and with `--skip-ion-check`. So it does to a disulfide, and to `K[170]` without a calculated mass.
+An engine takes a deamidation for an isotope peak, and states no difference in mass. Unless three sharp peaks showed the shift, the plain peptide was saved. That always happened to an ion trap's spectra, and with `--skip-ion-check`.
+So it did to a disulfide, and to `K[170]` without a calculated mass.
 
-## Leads
+## The run's own precision
 
-The two precursors are only 0.019 Da apart, and to leave out every match on a heavy isotope peak would lose about a quarter of some runs. A run's own errors in mass might tell more of them apart.
+The two precursors are 0.019 Da apart, which is 13 ppm at 1,500 Da. Thirteen real runs have deviations of 0.3 to 2.8 ppm around biases of -4.7 to 3.9 ppm. So a fixed tolerance cannot tell the two apart, and a run's own errors can.
+`identifications/precision.rs` takes their median and spread from the matches on monoisotopic peaks. A match is left out if another form is 20 times likelier by its precursor, and explains one more peak.
+
+We took the deamidation out of 55 labels, and kept 1,970 other labels as they were. The ion trap is made by moving the real peaks by up to 0.25.
+
+| Spectra | Hidden deamidations saved, before | Now | Other labels left out, before | Now | Of those, without NG, before | Now |
+|---|---|---|---|---|---|---|
+| As measured | 13 | 4 | 42 | 57 | 4 | 6 |
+| An ion trap's | 49 | 6 | 0 | 50 | 0 | 7 |
+| With `--skip-ion-check` | 55 | 6 | 0 | 55 | 0 | 12 |
+
+Nearly all the other labels that go have the motif NG, which deamidates most readily, so they are probably wrong. Nine are one such peptide, each time with two to six more ions for the deamidation.
+
+| Tried, on the spectra as measured | Hidden ones saved | Further labels left out |
+|---|---|---|
+| The precursor alone | 3 | 25 |
+| The other form explains as many peaks | 3 | 19 |
+| It explains one more (chosen) | 4 | 15 |
+| It explains two more | 5 | 13 |
+
+Odds from 3 to 3,000 changed these by at most three. All rows were measured on the same data, and none was held back. The 55 come from one run that is good to 1 ppm, and Sage had chosen them with the same precursors, so the gain is a best case.
+
+## What is left
+
+- The rule needs 20 matches in a run, and precursors that are measured to a few ppm. A library gets only the check of its ions, since its entries come from many runs.
+- In a table of nothing but hidden deamidations, no match shows the run's errors. There 43 of 103 still pass, where 45 did.
 
 ## Tests
 
-`most_matches_whose_deamidation_was_not_reported_are_left_out` counts those that pass.
+`a_precise_run_tells_a_deamidation_from_an_isotope_peak_by_its_precursor`, and on real runs `a_runs_own_precision_finds_most_of_the_deamidations_that_its_ions_do_not` and `most_matches_whose_deamidation_was_not_reported_are_left_out`.

@@ -2,7 +2,7 @@
 
 It is what [the fix of M6](X1-damaged-database-is-saved-short.md) left, as its developer recorded. It is [an inherent limit](../../docs/reference/inherent-limits.md).
 
-A database in WAL mode is uploaded by HTTP while its writer is open. The lab gets only the main file, so the entries in the `-wal` file are lost. The commands and Python refuse such a file.
+A database in WAL mode is uploaded by HTTP while its writer is open. The lab gets only the main file, so the entries in the `-wal` file are lost. The commands and Python refuse such a file, and the receipt warns of every database in WAL mode.
 
 ## Tests
 

@@ -98,6 +98,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K18, K19 | [Isomers that few ions tell apart are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |
+| W170 | [Libraries and tables were misread in silence](W170-files-were-misread-in-silence.md) |
 | X51 | [A PIN whose ids are titles lost its decoys from the estimate if their ids were marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
 | X52 | [Percolator's right winner was left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |
 | X50 | [`lab watch --prefiltered` deposits the raw table if the filtered one accepts nothing](X50-empty-filtered-table-lets-the-raw-one-in.md) |

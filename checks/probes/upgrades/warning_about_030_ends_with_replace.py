@@ -25,4 +25,4 @@ with tempfile.TemporaryDirectory() as folder:
                 need("it is taken", mesh.run("deposit", file, *flags, "--lab", "lab-0000").returncode == 0)
         until("the warning ends", lambda: "misread" not in mesh.run("status").stdout)
         print(rows := [(row["revision"], row["withdrawn"]) for row in listed(mesh)])
-sys.exit(rows != [(3, True), (3, False), (4, False)])
+sys.exit(rows != [(3, True), (3, False), (5, False)])

@@ -88,7 +88,7 @@ pub(crate) fn known(head: &[u8], name: &str) -> Option<&'static str> {
         [0xfd, b'7', b'z', ..] | [b'7', b'z', 0xbc, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] => UNPACK,
         [0x1f, 0x8b, ..] => "it is gzipped twice, so unpack it once",
         [0x89, b'H', b'D', b'F', ..] => "if it is mz5 or mzMLb, convert it to mzML with msconvert",
-        [b'P', b'A', b'R', b'1', ..] => "it is a Parquet table. Have the tool write TSV instead",
+        [b'P', b'A', b'R', b'1', ..] => "it is a Parquet table, but is empty or damaged",
         [b'{', ..] => "if it is mzSpecLib JSON, convert it to the text form",
         [b'<', ..] => BY_XML_ROOT.iter().find(|(root, _)| has(root))?.1,
         [b'H', b'\t', ..] => MS2,

@@ -33,6 +33,8 @@ pub enum Format {
     Dlib,
     /// The libraries of DIA-NN, Spectronaut and EasyPQP, with a row for each fragment.
     Transitions,
+    /// Such a table as DIA-NN 2 writes it.
+    Parquet,
 }
 
 impl fmt::Display for Format {
@@ -44,6 +46,7 @@ impl fmt::Display for Format {
             Self::Blib => "blib",
             Self::Dlib => "dlib",
             Self::Transitions => "transitions",
+            Self::Parquet => "parquet",
             Self::Msp => "msp",
             Self::Sptxt => "sptxt",
             Self::MzSpecLib => "mzspeclib",
@@ -64,7 +67,7 @@ impl Format {
             Self::MzXml => "precursorMz",
             Self::Blib => "precursorMZ",
             Self::Dlib => "PrecursorMz",
-            Self::Transitions => "PrecursorMz",
+            Self::Transitions | Self::Parquet => "PrecursorMz",
             Self::Msp | Self::Sptxt => "PrecursorMZ or Parent",
         }
     }
@@ -75,7 +78,7 @@ impl Format {
             Self::MzMl | Self::MzXml => "the run's identifications with --identifications",
             Self::Blib => "peptideModSeq",
             Self::Dlib => "PeptideModSeq",
-            Self::Transitions => "ModifiedPeptide",
+            Self::Transitions | Self::Parquet => "ModifiedPeptide",
             Self::Msp | Self::Sptxt => "it in Name",
             Self::MzSpecLib => "an analyte in ProForma",
         }
@@ -116,6 +119,10 @@ pub(crate) fn contains(head: &[u8], word: &str) -> bool {
 pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
     if head.starts_with(SQLITE_MAGIC) {
         return Some(Format::Blib);
+    }
+    // A text may begin with these letters too, but not with the header of a page.
+    if head.starts_with(b"PAR1\x15") {
+        return Some(Format::Parquet);
     }
     let head = first_text(head);
     if starts_with(head, "<mzSpecLib") || starts_with(head, "<Spectrum=") {

@@ -36,6 +36,8 @@ mod mzml;
 mod mzspeclib;
 mod mzxml;
 mod numbered_names;
+#[cfg_attr(target_family = "wasm", path = "without_parquet.rs")]
+mod parquet_table;
 mod peak_list;
 mod people;
 mod peptide;

@@ -13,7 +13,8 @@ use crate::readers::Readers;
 use crate::record::{DEFAULT_MAX_Q, LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
 use crate::remarks::Remarks;
 use crate::{
-    Format, advice, mgf, msp, mzml, mzspeclib, mzxml, sqlite, transitions, unfinished_database,
+    Format, advice, mgf, msp, mzml, mzspeclib, mzxml, parquet_table, sqlite, transitions,
+    unfinished_database,
 };
 
 /// Opens a file for any of the readers. For a vendor's folder, the error says how to convert it.
@@ -47,7 +48,8 @@ pub fn read_library<'a>(
 }
 
 /// Like [`read_library`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
-/// A crash leaves that copy behind, so the caller must empty the folder whenever it starts.
+/// A crash leaves that copy behind, so the caller must empty the folder whenever it starts. Parquet
+/// is refused.
 pub fn read_library_in<'a>(
     scratch: &Path,
     source: impl Read + Send + 'a,
@@ -199,12 +201,25 @@ impl<'a> Records<'a> {
             }
             Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format, readers)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines, readers)),
+            Format::Parquet if scratch.is_some() => {
+                let reason = "a lab does not read Parquet. Send it with `spectramesh deposit`, which converts it";
+                return Err(FileError::Unreadable { file: file.to_owned(), reason: reason.into() });
+            }
+            Format::Parquet => {
+                let mut text = parquet_table::as_text(lines, file)?;
+                Format::detect(&mut text, file)?;
+                Box::new(transitions::Transitions::open(text, file, readers)?)
+            }
             Format::Transitions => Box::new(transitions::Transitions::open(lines, file, readers)?),
         };
+        let mut remarks = Remarks::default();
+        if let Some(warning) = parser.warning() {
+            remarks.list(file, || Finding::between_entries(warning, None));
+        }
         Ok(Self {
             file: file.to_owned(),
             format,
-            remarks: Remarks::default(),
+            remarks,
             rules: PeptideRules { readers, ..PeptideRules::default() },
             max_q: Some(DEFAULT_MAX_Q),
             parser: Some(parser),

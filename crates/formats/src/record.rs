@@ -75,6 +75,11 @@ impl PeptideRules {
 pub(crate) trait Parser: Send {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding>;
 
+    /// About the whole file.
+    fn warning(&self) -> Option<Fault> {
+        None
+    }
+
     /// The file is known to count the positions of modifications from 0.
     fn count_sites_from_zero(&mut self) {}
 }

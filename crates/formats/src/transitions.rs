@@ -24,6 +24,8 @@ const OTHER_MARK: &str =
 const PEPTIDE: &str = "labeledpeptide labeledsequence modifiedpeptide modifiedpeptidesequence \
     fullunimodpeptidename modifiedsequence";
 const INTENSITY: &str = "libraryintensity relativeintensity relativefragmentintensity";
+const CHARGE: &str = "precursorcharge";
+const DECOY: &str = "decoy isdecoy";
 /// These tell two entries of one precursor apart.
 const NAMING: [&str; 3] = [
     "transitiongroupid",
@@ -33,6 +35,14 @@ const NAMING: [&str; 3] = [
 /// Each is remembered in about 16 bytes.
 const MAX_PRECURSORS: usize = 14_000_000;
 const MAX_ISOMERS: usize = 20_000;
+
+/// By its folded name.
+#[cfg(not(target_family = "wasm"))]
+pub(crate) fn reads_column(name: &str) -> bool {
+    let roles = [PRECURSOR, FRAGMENT, PEPTIDE, INTENSITY, CHARGE, DECOY, Q_VALUE];
+    let mut names = roles.iter().chain(&NAMING).flat_map(|names| names.split_whitespace());
+    names.any(|it| it == name) || lists_proteins(name.as_bytes())
+}
 
 struct Columns {
     readers: Readers,
@@ -101,8 +111,8 @@ impl<'a> Transitions<'a> {
             fragment: header.column(FRAGMENT),
             intensity: required(INTENSITY, "column LibraryIntensity or RelativeIntensity")?,
             peptides,
-            charge: required("precursorcharge", "column PrecursorCharge")?,
-            decoy: header.column("decoy isdecoy"),
+            charge: required(CHARGE, "column PrecursorCharge")?,
+            decoy: header.column(DECOY),
             q_value: header.column(Q_VALUE).filter(|_| readers > Readers::Of040),
             proteins,
             naming: NAMING.map(|names| header.column(names)),

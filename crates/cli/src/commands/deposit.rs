@@ -14,7 +14,7 @@ const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// MGF with SEQ, MSP, sptxt, mzSpecLib text, blib, dlib, elib, or a TSV library of DIA-NN or Spectronaut,
+    /// MGF with SEQ, MSP, sptxt, mzSpecLib text, blib, dlib, elib, or a TSV or Parquet library of DIA-NN or Spectronaut,
     /// gzipped or not. Each is one deposit, saved
     /// whole or not at all. Depositing a file again adds nothing.
     #[arg(required = true, value_name = "FILE")]

@@ -12,7 +12,7 @@ use crate::depositor::FixedModifications;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Spectra (MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text, blib, dlib, elib or a TSV library)
+    /// Spectra (MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text, blib, dlib, elib or a TSV or Parquet library)
     /// or identifications (pepXML,
     /// mzIdentML, mzTab, TSV or PIN), gzipped or not.
     file: PathBuf,

@@ -1,4 +1,5 @@
-//! The files that the command converts: a run with its table, or a library whose entries a flag changes.
+//! The files that the command converts: a run with its table, and a library that is Parquet or whose
+//! entries a flag changes.
 
 use std::collections::HashSet;
 use std::fs::File;

@@ -151,7 +151,9 @@ impl Selection {
         };
         let changes_entries =
             !fixed_modification.is_empty() || preset.is_some() || self.no_usi || has_own_cut;
-        if identifications.is_none() && !changes_entries {
+        let is_parquet =
+            Format::of(spectra.rewound()?, &name).is_ok_and(|it| it == Format::Parquet);
+        if identifications.is_none() && !changes_entries && !is_parquet {
             spectra.rewound()?;
             let (file, skip_invalid) = (spectra.file, self.skip_invalid);
             let (left_out, account) = (None, Vec::new());

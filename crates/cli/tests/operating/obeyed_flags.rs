@@ -100,7 +100,8 @@ async fn a_library_is_cut_at_the_q_value_that_is_asked_for() {
             format!("BEGIN IONS\nSEQ=PEPK\nPEPMASS=235.634\nCHARGE=2+\nQVALUE={q_value}\n{peak} 5\nEND IONS\n")
         }));
         fs::write(operator.path(&format!("{peak}.mgf")), &library).unwrap();
-        let receipt = json_of(&operator, format!("deposit {peak}.mgf {LAB} {flag}").trim());
+        let receipt = operator.run(format!("deposit {peak}.mgf --json {LAB} {flag}").trim());
+        let receipt: Value = serde_json::from_str(&receipt).unwrap();
         assert_eq!([&receipt["spectra"], &receipt["left_out"]], [saved, 4 - saved], "{flag}");
         // A cut that changes nothing leaves the file known by its bytes.
         let is_plain = receipt["digest"] == *blake3::hash(library.as_bytes()).to_hex();

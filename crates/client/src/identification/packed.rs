@@ -84,4 +84,5 @@ pub(super) enum FormatVariants {
     Blib,
     Dlib,
     Transitions,
+    Parquet,
 }

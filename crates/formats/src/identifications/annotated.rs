@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use super::checks::{Checked, objection};
 use super::locate::Location;
+use super::precision::Precision;
 use super::row::Match;
 use crate::fields::Charge;
 use crate::peptide::{Composition, Tolerance};
@@ -95,6 +96,12 @@ impl<'a> AnnotatedRun<'a> {
         let is_contradicted = |it: &&(Match, _)| matches!(it.1, Location::Contradicted);
         let objection =
             objection(best(), unlocated.iter().filter(is_contradicted).count(), tolerance);
+        if let Some(precision) = Precision::of_run(best().filter_map(|it| it.measured.as_ref())) {
+            for (_, checked) in located.values_mut().flatten() {
+                let by_precursor = || precision.rival_of(checked.measured.as_ref()?, tolerance);
+                checked.unreported = checked.unreported.or_else(by_precursor);
+            }
+        }
         let left_out = LeftOut::default();
         Self { records, table_file, located, unlocated, tolerance, objection, left_out }
     }

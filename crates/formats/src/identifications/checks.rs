@@ -1,12 +1,15 @@
 //! Holding a match against its engine's mass and its spectrum, and a table against its run.
 
 use super::TableRules;
+use super::precision::{Measured, median};
 use super::row::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT, Match};
 use crate::fields::Charge;
 use crate::peptide::{
     Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Rival, SEARCH_TOLERANCE, Tolerance,
+    error_but_for_isotopes,
 };
 use crate::problem::Fault;
+use crate::readers::Readers;
 use crate::record::{Record, peptide_fault};
 use crate::text::excerpt;
 
@@ -25,6 +28,7 @@ pub(super) struct Checked {
     /// What the precursor and the ions show it to lack.
     pub unreported: Option<Rival>,
     pub ions: Option<Ions>,
+    pub measured: Option<Measured>,
 }
 
 pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked {
@@ -41,6 +45,7 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
         shift: None,
         unreported: None,
         ions: None,
+        measured: None,
     };
     match (&checked.outcome, charge.known(), record.precursor_mz) {
         (Ok((peptide, mz)), Some(charge), Some(chosen)) if rules.peptides.checks_masses() => {
@@ -51,13 +56,25 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
                 let is_in_peptide = (chosen - mz).abs() * f64::from(charge) <= EXACT_DA;
                 !is_in_peptide && !is_of_isotopes(delta, mass)
             });
-            let parts = Composition::of(peptide.proforma()).ok().filter(|_| !rules.skips_ions);
+            let (parts, readers) =
+                (Composition::of(peptide.proforma()).ok(), rules.peptides.readers);
             let peaks = [&record.peaks.mz[..], &record.peaks.intensity[..]];
+            let is_weighed =
+                readers > Readers::Of040 && !is_second_peptide && !peptide.has_hidden_mass();
+            checked.measured = parts.as_ref().filter(|_| is_weighed).map(|parts| {
+                let (excess, peaks) =
+                    ((chosen - mz) * f64::from(charge), (!rules.skips_ions).then_some(peaks));
+                Measured {
+                    error: error_but_for_isotopes(excess) / mass,
+                    is_monoisotopic: steps.round() == 0.0,
+                    suspects: Rival::suspects(parts, mass, excess, charge, peaks),
+                }
+            });
+            let parts = parts.filter(|_| !rules.skips_ions);
             checked.ions = parts.as_ref().map(|parts| Ions::count(parts, mass, charge, peaks));
             let excesses = [row.precursor_mz.unwrap_or(chosen), chosen]
                 .map(|it| (it - mz) * f64::from(charge));
             let parts = parts.filter(|_| !peptide.has_hidden_mass());
-            let readers = rules.peptides.readers;
             match parts
                 .and_then(|parts| Rival::find(readers, &parts, mass, excesses, charge, peaks))
             {
@@ -84,10 +101,10 @@ pub(super) fn remove_bias(rows: &mut [Match]) {
         row.calculated_mass.or_else(|| Some(row.peptide.as_ref()?.as_ref().ok()?.known_mass()))
     };
     let errors = rows.iter().filter_map(|row| Some(row.delta_mass? / mass_of(row)?));
-    let mut errors = Vec::from_iter(errors.filter(|error| error.abs() <= SEARCH_TOLERANCE));
-    if errors.len() >= FEWEST_ROWS {
-        errors.sort_by(f64::total_cmp);
-        let bias = errors[errors.len() / 2];
+    let errors = Vec::from_iter(errors.filter(|error| error.abs() <= SEARCH_TOLERANCE));
+    if errors.len() >= FEWEST_ROWS
+        && let Some(bias) = median(errors)
+    {
         for row in rows {
             row.delta_mass = row.delta_mass.map(|it| it - bias * mass_of(row).unwrap_or(0.0));
         }

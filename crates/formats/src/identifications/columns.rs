@@ -165,7 +165,7 @@ impl Columns {
         let spectrum = spectrum.iter().find_map(|&(place, numbers)| Some((place?, numbers)));
         let spectrum = spectrum.ok_or(if is_dia_nns_report(header) {
             "this is DIA-NN's report, and a DIA run has no spectra of single peptides; deposit the \
-             spectral library that DIA-NN made, as TSV or blib"
+             spectral library that DIA-NN made"
         } else {
             "no column names the spectrum; name it with --column scan=NAME or --column title=NAME"
         })?;

@@ -12,6 +12,7 @@ mod metadata;
 mod mzidentml;
 mod pepxml;
 mod pin_id;
+mod precision;
 mod ranks;
 mod role;
 mod row;
@@ -35,7 +36,6 @@ pub use self::scores::CONFIDENT_MARGIN;
 pub use self::table::Summary;
 use self::table::Table;
 pub use self::titled_runs::run_in;
-use crate::advice;
 use crate::format::{Format, contains, first_text, recognise};
 use crate::lines::Lines;
 use crate::numbered_names::NameSurvey;
@@ -44,6 +44,7 @@ use crate::reader::Records;
 use crate::readers::Readers;
 use crate::record::{PeptideRules, Record};
 use crate::xml::Elements;
+use crate::{advice, parquet_table};
 
 /// Why a file of identifications is refused. None is used in part, since q-values may depend on all of it.
 enum Stop {
@@ -123,7 +124,10 @@ impl Identifications {
         file_name: &str,
         rules: TableRules,
     ) -> Result<Self, FileError> {
-        let (file, lines) = (file_name.to_owned(), Lines::open(source, file_name)?);
+        let (file, mut lines) = (file_name.to_owned(), Lines::open(source, file_name)?);
+        if recognise(lines.peek()) == Some(Format::Parquet) {
+            lines = parquet_table::as_text(lines, file_name)?;
+        }
         match read_table(lines, file_name, &rules) {
             Ok((summary, table)) => Ok(Self { file, table, summary, rules }),
             Err(Stop::Faulty(reason)) => Err(FileError::Identifications { file, reason }),

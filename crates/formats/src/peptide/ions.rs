@@ -53,7 +53,7 @@ impl Ions {
 
 /// A place in [`TOLERANCES`].
 #[derive(Clone, Copy)]
-pub(crate) struct Tolerance(usize);
+pub(crate) struct Tolerance(pub(super) usize);
 
 impl Tolerance {
     /// The narrow one, if it finds nine in ten of the ions that the wide one finds beyond chance.

@@ -35,7 +35,7 @@ use self::notation::Scanned;
 pub(crate) use self::notation::alternatives;
 use self::placing::Placing;
 pub(crate) use self::precursor::{EXACT_DA, Mismatch, SEARCH_TOLERANCE};
-pub(crate) use self::rivals::Rival;
+pub(crate) use self::rivals::{Rival, Suspect, error_but_for_isotopes};
 pub(crate) use self::site_list::{Origin, SiteList};
 use crate::readers::Readers;
 

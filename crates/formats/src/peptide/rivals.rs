@@ -5,7 +5,7 @@ use std::fmt;
 
 use spectra::Spectrum;
 
-use super::ions::{MIN_IONS, TOLERANCES, count_explained, ions_of, ladder, strongest};
+use super::ions::{MIN_IONS, TOLERANCES, Tolerance, count_explained, ions_of, ladder, strongest};
 use super::precursor::{EXACT_DA, ISOTOPE_STEP, MAX_DIFFERENCE_DA, SEARCH_TOLERANCE};
 use super::{Composition, PROTON, Peptide};
 use crate::readers::Readers;
@@ -35,6 +35,22 @@ pub(crate) enum Rival {
     },
 }
 
+/// A form that too few ions show, and that only a precise precursor could prove.
+#[derive(Clone)]
+pub(crate) struct Suspect {
+    pub rival: Rival,
+    /// The precursor's, as a share of the mass, if this is the form that was measured.
+    pub error: f64,
+    /// At each of the tolerances, whether it explains more peaks than the match does.
+    leads: Option<[bool; 2]>,
+}
+
+impl Suspect {
+    pub fn may_have_the_ions(&self, tolerance: Tolerance) -> bool {
+        self.leads.is_none_or(|leads| leads[tolerance.0])
+    }
+}
+
 impl Rival {
     pub const DEAMIDATION: f64 = 0.984_016;
 
@@ -62,14 +78,8 @@ impl Rival {
         charge: u8,
         peaks: [&[f64]; 2],
     ) -> Option<Self> {
-        let is_measured = |shift: f64| {
-            let mut misses = excesses.iter().flat_map(|excess| {
-                (0..=3).map(move |steps| excess - shift - f64::from(steps) * ISOTOPE_STEP)
-            });
-            misses.any(|miss| miss.abs() <= EXACT_DA.max(mass * SEARCH_TOLERANCE))
-        };
         let mut rivals = Self::all_of(peptide);
-        rivals.retain(|(_, _, shift)| is_measured(*shift));
+        rivals.retain(|(_, _, shift)| excesses.iter().any(|it| is_measured(it - shift, mass)));
         let unnamed = if readers > Readers::Of040 { unnamed_shifts(excesses) } else { Vec::new() };
         if rivals.is_empty() && unnamed.is_empty() {
             return None;
@@ -87,14 +97,36 @@ impl Rival {
             }
         }
         rivals.into_iter().find_map(|(rival, sites, shift)| {
-            let mut residues = residues.clone();
-            sites.into_iter().for_each(|at| residues[at] += shift / 2.0);
-            let ions = ions_of(&residues, &shifts, charge);
+            let ions = ions_of(&with_shift(&residues, sites, shift), &shifts, charge);
             let sharp = count_explained(&peaks, &ions, SHARP_DA);
             // Of an ion trap's peaks, a few lie that near by chance.
             (sharp >= MIN_IONS.max(own + LEAD) && 2 * sharp >= count_explained(&peaks, &ions, wide))
                 .then_some(rival)
         })
+    }
+
+    /// The named forms whose mass the precursor may have. Without `peaks`, the ions have no say.
+    pub fn suspects(
+        peptide: &Composition,
+        mass: f64,
+        excess: f64,
+        charge: u8,
+        peaks: Option<[&[f64]; 2]>,
+    ) -> Vec<Suspect> {
+        let near = Self::all_of(peptide).into_iter().filter(|it| is_measured(excess - it.2, mass));
+        Vec::from_iter(near.map(|(rival, sites, shift)| {
+            let leads = peaks.map(|peaks| {
+                let (peaks, (own, shifts)) = (strongest(peaks), ladder(peptide, mass));
+                let ions =
+                    [with_shift(&own, sites, shift), own].map(|it| ions_of(&it, &shifts, charge));
+                TOLERANCES.map(|tolerance| {
+                    let [rivals, own] =
+                        ions.each_ref().map(|it| count_explained(&peaks, it, tolerance));
+                    rivals > own
+                })
+            });
+            Suspect { rival, error: error_but_for_isotopes(excess - shift) / mass, leads }
+        }))
     }
 
     /// Each with two places of residues that share its shift evenly.
@@ -116,6 +148,21 @@ impl Rival {
         });
         amides.chain(bridges).chain(misnamed).collect()
     }
+}
+
+fn with_shift(residues: &[f64], sites: [usize; 2], shift: f64) -> Vec<f64> {
+    let mut residues = residues.to_vec();
+    sites.into_iter().for_each(|at| residues[at] += shift / 2.0);
+    residues
+}
+
+/// What is left of an `excess` in mass if the instrument picked the nearest isotope peak.
+pub(crate) fn error_but_for_isotopes(excess: f64) -> f64 {
+    excess - (excess / ISOTOPE_STEP).round().clamp(0.0, 3.0) * ISOTOPE_STEP
+}
+
+fn is_measured(excess: f64, mass: f64) -> bool {
+    error_but_for_isotopes(excess).abs() <= EXACT_DA.max(mass * SEARCH_TOLERANCE)
 }
 
 /// What a peptide would lack if its precursor is so much heavier, and no isotope peak of it.

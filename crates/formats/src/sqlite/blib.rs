@@ -3,7 +3,7 @@
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Row};
 
-use super::{Database, Peaks, Plain, Schema, begin_record, lacks_any, least, numbers, text};
+use super::{Database, Peaks, Plain, Schema, begin_record, is_declared, least, numbers, text};
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
 use crate::proteins::Proteins;
@@ -27,7 +27,7 @@ pub(super) const SCHEMA: Schema = Schema {
     ],
     columns: "peptideSeq, peptideModSeq, precursorMZ, precursorCharge, id, numPeaks",
     optional_columns: &["score", "scoreType"],
-    is_foreign,
+    is_passed_over,
     read,
 };
 
@@ -63,13 +63,17 @@ fn read(
     Ok(record)
 }
 
-fn is_foreign(database: &Connection, table: &str) -> bool {
+fn is_passed_over(database: &Connection, table: &str) -> bool {
     match table {
         "Proteins" => lacks_any(database, table, &["id", "accession"]),
         "RefSpectraProteins" => lacks_any(database, table, &["RefSpectraId", "ProteinId"]),
         "ScoreTypes" => lacks_any(database, table, &["id", "scoreType"]),
         _ => false,
     }
+}
+
+fn lacks_any(database: &Connection, table: &str, columns: &[&str]) -> bool {
+    !columns.iter().all(|column| is_declared(database, table, column))
 }
 
 fn is_q_value(database: &Database, score_type: &str) -> rusqlite::Result<bool> {

@@ -2,7 +2,7 @@
 
 use rusqlite::Row;
 
-use super::{Database, Peaks, Plain, Schema, begin_record, lacks_any, least, numbers, text};
+use super::{Database, Peaks, Plain, Schema, begin_record, least, numbers, text};
 use crate::expansion::Expansion;
 use crate::peptide::{Peptide, PeptideError, SiteList};
 use crate::problem::{Fault, MAX_PEAKS};
@@ -19,9 +19,10 @@ pub(super) const SCHEMA: Schema = Schema {
         "PeptideSeq, PeptideModSeq, PrecursorMz, PrecursorCharge, MassEncodedLength, MassArray,
               IntensityArray",
     optional_columns: &[],
-    is_foreign: |database, table| {
-        table == "peptidescores"
-            && lacks_any(database, table, &["PeptideModSeq", "PrecursorCharge", "QValue"])
+    is_passed_over: |database, table| {
+        // A dlib has this table empty, and is spared a query for each entry.
+        let scores = "SELECT PeptideModSeq, PrecursorCharge, QValue FROM peptidescores LIMIT 1";
+        table == "peptidescores" && database.query_row(scores, [], |_| Ok(())).is_err()
     },
     read,
 };

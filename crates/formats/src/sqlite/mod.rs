@@ -44,8 +44,8 @@ struct Schema {
     columns: &'static str,
     /// These follow them, and are null where the table lacks them.
     optional_columns: &'static [&'static str],
-    /// Whether one of `looked_up` was laid out otherwise by its writer, and so is not read.
-    is_foreign: fn(&Connection, &str) -> bool,
+    /// Whether one of `looked_up` is not read, as when its writer laid it out otherwise.
+    is_passed_over: fn(&Connection, &str) -> bool,
     /// It is told which of `looked_up` exist.
     read: fn(&Database, &[&str], &Row<'_>, Readers) -> rusqlite::Result<Record>,
 }
@@ -76,16 +76,13 @@ fn is_declared(database: &Connection, table: &str, column: &str) -> bool {
     database.query_row(query, [table, column], |_| Ok(())).is_ok()
 }
 
-fn lacks_any(database: &Connection, table: &str, columns: &[&str]) -> bool {
-    !columns.iter().all(|column| is_declared(database, table, column))
-}
-
 pub(crate) struct Library {
     database: Database,
     schema: &'static Schema,
     tables: Vec<&'static str>,
     next_row: String,
     last_row: i64,
+    may_lack_its_log: bool,
     readers: Readers,
     /// Declared after the database, so that it is deleted after that is closed.
     _copy: Location,
@@ -131,7 +128,7 @@ impl Library {
         };
         let (copy, mut database, location) = empty_database(scratch).map_err(no_room)?;
         let expansion = lines.expansion.clone();
-        copy_whole(lines.into_input(), &copy, readers)
+        let has_log = copy_whole(lines.into_input(), &copy, readers)
             .map_err(|fault| FileError::unreadable(file, fault))?;
 
         let unreadable = |error| FileError::unreadable(file, damaged(error));
@@ -160,7 +157,7 @@ impl Library {
             // Not every writer makes the indexes without which each entry would scan a whole table.
             // The file's own are never used, since the check does not compare them with their tables.
             for (table, column) in schema.looked_up {
-                if has(table)? && !(schema.is_foreign)(&database, table) {
+                if has(table)? && !(schema.is_passed_over)(&database, table) {
                     if has_long_key(&database, table, column).map_err(unreadable)? {
                         let excess =
                             format!("{table} has a key of over {} KiB", MAX_KEY_BYTES >> 10);
@@ -177,6 +174,8 @@ impl Library {
                 schema,
                 tables,
                 last_row: i64::MIN,
+                // Only a server cannot look for the log beside the file.
+                may_lack_its_log: has_log && scratch.is_some(),
                 readers,
                 _copy: location,
             });
@@ -226,6 +225,12 @@ fn least(verdicts: Vec<Proteins>) -> Proteins {
 type Peaks = (Vec<f64>, Vec<f64>);
 
 impl Parser for Library {
+    fn warning(&self) -> Option<Fault> {
+        let words = "the database is in WAL mode. If it was uploaded by plain HTTP while a program had it \
+                     open, its newest entries are missing; close it, and replace this deposit with it";
+        self.may_lack_its_log.then(|| Fault::Cell(words.into()))
+    }
+
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         let record = self.read_record(index).map_err(damaged);
         let record = self.database.expansion.check_decoded().and(record);
@@ -245,14 +250,15 @@ fn damaged(error: rusqlite::Error) -> Fault {
 }
 
 /// The header gives the size of a page and the number of pages, so any cut is caught, and so is a
-/// file that was joined to this one.
-fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result<(), Fault> {
+/// file that was joined to this one. Says whether the database is in WAL mode.
+fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result<bool, Fault> {
     let mut header = [0; 100];
     input.read_exact(&mut header).map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => Fault::CutOff,
         _ => Fault::from_io(&error),
     })?;
     // A database that asks for a write-ahead log would have SQLite make a second file.
+    let has_log = header[18] == 2;
     header[18..20].fill(1);
     let mut whole = (&header[..]).chain(input).take(MAX_FILE_BYTES + 1);
     let length = io::copy(&mut whole, &mut copy).map_err(|error| Fault::from_io(&error))?;
@@ -269,9 +275,9 @@ fn copy_whole(mut input: Input<'_>, mut copy: &File, readers: Readers) -> Result
         // SQLite may reserve room, which is blank.
         let surplus = BufReader::new(copy).bytes().find(|byte| !matches!(byte, Ok(0)));
         let joined = "more data follows the SQLite database; give joined libraries one by one";
-        surplus.transpose().map_err(of_copy)?.map_or(Ok(()), |_| Err(Fault::Io(joined.into())))
+        surplus.transpose().map_err(of_copy)?.map_or(Ok(has_log), |_| Err(Fault::Io(joined.into())))
     } else {
-        Ok(())
+        Ok(has_log)
     }
 }
 

@@ -165,3 +165,16 @@ fn an_elibs_entry_goes_by_its_best_q_value() {
     assert!(count([0.2, 0.001]) > 0 && count([0.2, 0.001]) == count([0.0, 0.0]));
     assert_eq!(count([0.2, 0.04]), 0);
 }
+
+#[test]
+fn a_lab_warns_of_a_database_whose_log_it_cannot_see() {
+    for (change, warnings) in [("PRAGMA journal_mode = WAL", 1), ("", 0)] {
+        let (file, scratch) = (blib(change), tempfile::tempdir().unwrap());
+        let at_lab =
+            spectramesh_formats::read_library_in(scratch.path(), &file[..], "file").unwrap();
+        assert_eq!(
+            at_lab.warnings().iter().filter(|it| it.message.contains("WAL")).count(),
+            warnings
+        );
+    }
+}

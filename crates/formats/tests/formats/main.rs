@@ -29,6 +29,7 @@ mod mutations;
 mod mzml;
 mod mzxml;
 mod odd_files;
+mod parquet_tables;
 mod peak_lines;
 mod peptides;
 mod peptideshaker;

@@ -133,7 +133,8 @@ fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
     let items = identifications.annotate(Cursor::new(&run), "yeast_hcd.mzML").unwrap();
     let targets = items.filter(|item| !matches!(item, Ok(LibraryItem::Decoy { .. })));
     let entries: Vec<_> = targets.map(as_entry).collect();
-    assert_eq!((entries.len(), entries[0].peptide.as_str()), (86, "RGNVC[Carbamidomethyl]GDAK"));
+    // Of 86, one with an e-value of over 500 is left out for its precursor.
+    assert_eq!((entries.len(), entries[0].peptide.as_str()), (85, "RGNVC[Carbamidomethyl]GDAK"));
 }
 
 #[test]
@@ -149,7 +150,7 @@ fn comets_three_outputs_give_the_same_library() {
         Vec::from_iter(passing.annotate(Cursor::new(&run), "run").unwrap().map(Result::unwrap))
     };
     // By e-value, 48 targets come before the first decoy.
-    for (max_q, count) in [(None, 99), (Some(0.03), 48)] {
+    for (max_q, count) in [(None, 98), (Some(0.03), 48)] {
         let expected = library("txt", max_q);
         assert_eq!(expected.len(), count);
         assert!(library("pep.xml", max_q) == expected && library("pin", max_q) == expected);

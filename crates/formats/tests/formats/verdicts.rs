@@ -112,3 +112,37 @@ fn a_pins_decoys_count_although_their_ids_are_marked_titles() {
     let rules = TableRules { max_q: Some(0.2), run: Some("run".into()), ..TableRules::default() };
     deposit_with(&table, &run, "run.mgf", rules).saves(&peptides[1..11]);
 }
+
+#[test]
+fn a_precise_run_tells_a_deamidation_from_an_isotope_peak_by_its_precursor() {
+    let (plain, deamidated) = ("LVNELTEFAK", "LVN[Deamidated]ELTEFAK");
+    let mut peptides = Vec::from_iter((0..30).map(peptide_number));
+    peptides.extend([plain.to_owned(), plain.to_owned()]);
+    let rows = peptides.iter().zip(1..).map(|(peptide, scan)| format!("{scan}~{peptide}\n"));
+    let table = format!("scan~peptide\n{}", String::from_iter(rows));
+    // The run has a bias of 6 ppm. Its ions are an ion trap's, which show no sharp shift.
+    let run_with = |spread: f64| {
+        let shown = peptides[..31].iter().map(String::as_str).chain([deamidated]);
+        String::from_iter(shown.zip(1..).map(|(peptide, scan)| {
+            let error = 6.0 + if scan > 30 { 0.0 } else { f64::from(scan % 5 - 2) * spread };
+            let measured =
+                (mass(peptide) + if scan == 31 { 1.003_35 } else { 0.0 }) * (1.0 + error * 1e-6);
+            let exact =
+                spectrum(&format!("SCANS={scan}\nPEPMASS={}", measured / 2.0 + 1.007_276), peptide);
+            String::from_iter(exact.lines().map(|line| {
+                match line.split_once(' ').map(|it| (it.0.parse::<f64>(), it.1)) {
+                    Some((Ok(mz), height)) => format!("{} {height}\n", mz + 0.12),
+                    _ => format!("{line}\n"),
+                }
+            }))
+        }))
+    };
+    for skips_ions in [false, true] {
+        let rules = TableRules { skips_ions, ..TableRules::default() };
+        let outcome = deposit_with(&table, &run_with(1.0), "run.mgf", rules.clone());
+        outcome.saves(&peptides[..31]);
+        assert!(outcome.left_out[0].contains("a deamidation"), "{outcome:?}");
+        deposit_with(&table, &run_with(20.0), "run.mgf", rules).saves(&peptides);
+    }
+    deposit_with(&table, &run_with(1.0), "run.mgf", by_040()).saves(&peptides);
+}
