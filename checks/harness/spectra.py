@@ -34,7 +34,8 @@ def peptide_entry(nth: int) -> tuple[str, float, bytes]:
     masses = dict(zip("AVDEFYWHTN", [71.03711, 99.06841, 115.02694, 129.04259, 147.06841, 163.06333, 186.07931, 137.05891, 101.04768, 114.04293]))
     peptide = "".join("AVDEFYWHTN"[int(digit)] for digit in f"{nth:06}")
     precursor = round((sum(masses[residue] for residue in peptide) + 2 * 113.08406 + 128.09496 + 18.01056) / 2 + 1.00728 + (nth * 0.037) % 1.5, 4)
-    return f"LL{peptide}K", precursor, entry(f"LL{peptide}K", precursor)
+    # The unknown modification hides its mass, so a lab keeps the precursor that sets it apart from its isomers.
+    return (name := f"LL{peptide}K[Unweighed]"), precursor, entry(name, precursor)
 
 
 def noise(count: int) -> list[Spectrum]:

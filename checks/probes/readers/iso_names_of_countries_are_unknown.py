@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from checks.harness.client import call
 from checks.harness.scene import staged
-from checks.harness.spectra import peptide_entry
+from checks.harness.spectra import library, peptide_number
 from checks.harness.verdict import need
 
 NAMES = {"TZ": "Tanzania, United Republic of", "KR": "Korea, Republic of", "IR": "Iran, Islamic Republic of",
@@ -20,7 +20,7 @@ if "control" in sys.argv:
 with staged("--labs", 1) as mesh:
     lost = []
     for nth, (code, name) in enumerate(NAMES.items()):
-        peptide, _, text = peptide_entry(nth)
+        peptide, text = peptide_number(nth), library([nth]).encode()
         status, receipt = mesh.at_lab(0, f"/v1/deposits?name=a.mgf&country={quote(name)}", text)
         need("the lab answers", status in (201, 400))
         request = {"sequences": [peptide], "deadline_ms": 5000, "where": {"country": [code]}}

@@ -10,7 +10,7 @@ import sys
 
 from checks.harness.client import call
 from checks.harness.scene import staged
-from checks.harness.spectra import peptide_entry
+from checks.harness.spectra import library, peptide_number
 from checks.harness.verdict import need
 
 CELLS = ["Democratic Republic of the Congo", "Kenya: Kisumu"] if "control" in sys.argv else ["Congo, The Democratic Republic of the", "Kisumu, Kenya"]
@@ -20,7 +20,7 @@ with staged("--labs", 1) as mesh:
     (mesh.folder / "study.sdrf.tsv").write_text("source name\tcharacteristics[country]\tcomment[data file]\n" + rows)
     faults = []
     for nth, (cell, right, wrong) in enumerate(zip(CELLS, ["CD", "KE"], ["CG", "Kisumu"])):
-        peptide, _, text = peptide_entry(nth)
+        peptide, text = peptide_number(nth), library([nth]).encode()
         (mesh.folder / f"run{nth}.mgf").write_bytes(text)
         done = mesh.run("deposit", mesh.folder / f"run{nth}.mgf", "--sdrf", mesh.folder / "study.sdrf.tsv", "--lab", "lab-0000")
 
