@@ -1,6 +1,6 @@
 # Lines: a replacement finishes by itself, and a withdrawal ends it
 
-A **line** is a deposit with its replacements.
+This was the design of 0.4.0. [One entry of the directory](one-entry-replaces.md) now decides. A **line** is a deposit with its replacements.
 
 ## The problem
 

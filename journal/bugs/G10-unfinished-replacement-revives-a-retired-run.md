@@ -21,11 +21,11 @@ The simulation found both. A node took a peer's retired numbers without its with
 And the revival of a replacement that was retired before it was published left the first reading searched. It now withdraws that too.
 
 The new schedules also showed an older bug. A correction did not outrank the context of a replacement that was retired before it took over, and the next replacement inherited that one.
-It now does, as `a_retired_replacement_passes_on_no_context_that_was_corrected_since` checks.
+It now does.
 
 ## Tests
 
-The simulation checks that no replacement which is recorded after a retirement is searched, and 2 of 600 schedules failed that. The quick test is `only_a_replacement_that_begins_after_a_retirement_brings_the_run_back`, and the probe is `unfinished_replacement_revives_a_retired_run`.
+The simulation checks that no replacement which is recorded after a retirement is searched, and 2 of 600 schedules failed that. The quick test is `a_replacement_that_began_before_a_removal_or_a_keeping_is_refused_and_erased`, and the probe is `unfinished_replacement_revives_a_retired_run`.
 
 ## Cost
 

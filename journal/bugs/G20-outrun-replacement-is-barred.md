@@ -17,7 +17,7 @@ A loser is a withdrawn replacement that was never published, and has an earlier 
 
 ## Tests
 
-The quick test is `the_loser_of_a_race_replaces_the_winner_only_by_its_number`, and the probe is `outrun_replacement_is_barred_for_good`. The simulation's curator does not send a loser again in this way.
+The quick test is `of_two_replacements_one_is_saved_and_the_other_leaves_nothing`, and the probe is `outrun_replacement_is_barred_for_good`. [One entry of the directory](../one-entry-replaces.md) has since replaced that code, and a loser gets no number.
 
 ## Cost and limits
 

@@ -25,7 +25,7 @@ We did not filter by `is_outrun`, since that needs both uploads' marks, and a no
 
 ## Tests
 
-The quick test is `a_replacement_that_loses_a_race_gives_the_winner_no_context`, and the probe is `refused_replacement_gives_its_context_away`.
+The quick test is `of_two_replacements_one_is_saved_and_the_other_leaves_nothing`, and the probe is `refused_replacement_gives_its_context_away`.
 The random schedules missed it, because their checker lets a replacement have any rival's context. It still does.
 
 ## Cost

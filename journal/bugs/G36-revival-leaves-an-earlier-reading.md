@@ -13,11 +13,11 @@ A published revival withdrew the readings before it only if the revived deposit 
 
 ## Fix
 
-It withdraws them in either case (`lab/machine/line_keeper.rs`). A deposit that its curator has chosen to keep is still spared.
+In 0.4.0 it withdrew them in either case. Now [a recorded replacement always takes over](../one-entry-replaces.md), so no earlier reading stays.
 
 ## Tests
 
-The quick test is `the_revival_of_a_reading_that_never_took_over_withdraws_the_one_that_stayed`.
+The quick test is `the_revival_of_a_reading_that_was_never_searched_leaves_no_earlier_one`.
 
 ## Cost
 

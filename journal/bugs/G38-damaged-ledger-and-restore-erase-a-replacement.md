@@ -1,17 +1,16 @@
 # G38: A damaged ledger and a restored directory can erase a replacement that has a receipt
 
-The lab's simulation found it among 480,000 new schedules (seed 52030660). It is open, no fix has been tried, and it has not been shown on real processes.
+The lab's simulation found it among 480,000 schedules of 0.4.0. It is fixed.
 
-## How it shows
+## How it showed
 
-At a lab of one node, deposit 2 has replaced deposit 1. The directory is restored from before both, and the node's ledger is damaged before it has given them back. The node then withdraws deposit 2 for good.
+Deposit 2 had replaced deposit 1. The directory was restored from before both, and the lone node's ledger lost the line that called deposit 1 withdrawn.
+Deposit 2 then passed for the unfinished replacement of a retired deposit, and the node withdrew it.
 
-## Cause
+## The fix
 
-This is from the trace. The damaged ledger still has "deposit 1 is retired", but no longer that it was withdrawn, and the restored directory calls nothing published.
-So deposit 2 seems to be the unfinished replacement of a retired deposit, which `judge` in `lab/machine/line_keeper.rs` withdraws (G10). It fails without the fix of G36 too.
-A ledger that was damaged should not count as proof that a replacement never took over.
+A record now decides by itself that it replaces, so no lost line changes that. Only an ended link withdraws a replacement, and a link that a record has is never ended. See [the design](../one-entry-replaces.md).
 
 ## Tests
 
-`a_replacement_outlasts_a_damaged_ledger_and_a_restored_directory` plays that seed, and is expected to fail.
+`a_replacement_outlasts_a_damaged_ledger_and_a_restored_directory` in `simulation/replacing.rs`.

@@ -23,7 +23,7 @@ We did not answer 200, since the replacement may have been published without the
 
 ## Tests
 
-The quick tests are `a_correction_that_a_replacement_inherits_is_not_called_refused` and `a_correction_is_not_refused_for_the_change_that_it_has_made_itself`, in `lab/tests/simulation/races.rs`.
+The quick test is `a_replacement_inherits_each_correction_that_is_not_plainly_refused`, in `lab/tests/simulation/replacing.rs`.
 The probe is `refused_correction_is_inherited`. The random schedules missed it, because their checker lets any failed correction take effect. It still does.
 
 ## Cost

@@ -12,18 +12,11 @@ The first should get an error. But its upload looked only at whether N was withd
 
 ## Fix
 
-A replacement that has not overruled the keeping of its deposit gets no receipt while a later one is searched in that deposit's place (`refuse_passed_over` in `lab/machine/lines.rs`).
-Its 503 names both readings, and says to withdraw one. A repeat gets the same until that is done.
-
-## What stays open
-
-**Both readings are still searched until a curator withdraws one.** That is the open case of [S15](S15-replacements-after-a-lost-disk.md), in which a failed replacement is searched beside a deposit that was kept.
-We judged two ways out by reading, and tried neither. To withdraw the first could erase a deposit with a receipt, since another node may lack the note of the keeping.
-To refuse the second would leave the first beside N, so the run would be doubled all the same.
+0.4.0 refused the first a receipt, and left both searched. Now [the directory commits only one](../one-entry-replaces.md), and none whose deposit has been kept since it was judged.
 
 ## Tests
 
-The quick test is `a_replacement_that_a_keeping_let_another_pass_gets_no_receipt` in `lab/tests/simulation/races.rs`, and the probe is `two_replacements_get_receipts`.
+The probe is `two_replacements_get_receipts`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A lab of one node needs level 16 for this, since only the directory outlasts its
 
 ## Tests
 
-The quick test is `a_later_disk_brings_back_no_replacement_of_a_run_that_was_withdrawn_since`, and the probe is `later_disk_revives_a_withdrawn_run_by_its_replacement`.
+The quick test is `a_later_disk_brings_back_no_replacement_of_a_run_that_was_removed_since`, and the probe is `later_disk_revives_a_withdrawn_run_by_its_replacement`.
 
 ## Cost
 

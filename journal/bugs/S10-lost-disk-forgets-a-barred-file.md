@@ -19,7 +19,7 @@ The probe could no longer be staged after the fix, since the lab stayed `damaged
 
 ## Tests
 
-`from_level_16_empty_disks_forget_no_file_that_was_withdrawn_without_a_number` in the lab's simulation, `bars_need_their_level_and_take_no_byte_before` in the directory, and the probe `lost_disk_forgets_a_barred_file`.
+`empty_disks_forget_no_file_that_was_withdrawn_without_a_number` in the lab's simulation, `bars_need_their_level_and_take_no_byte_before` in the directory, and the probe `lost_disk_forgets_a_barred_file`.
 
 ## Cost
 

@@ -18,4 +18,4 @@ The node could have overruled the note without asking. But a node that was pause
 
 ## Tests
 
-The probe `replacement_with_a_receipt_leaves_the_old_reading`. The quick test is `a_replacement_gets_its_receipt_only_by_withdrawing_what_was_sent_again_meanwhile` in `cli/tests/custody/racing_copies.rs`.
+The probe `replacement_with_a_receipt_leaves_the_old_reading`. The quick test is `a_replacement_under_way_is_called_off_by_keeping_its_deposit` in `cli/tests/custody/racing_copies.rs`.

@@ -17,4 +17,4 @@ Our first fix left the kept deposit out for as long as the abandoned one was sea
 
 ## Tests
 
-`a_deposit_that_has_outlived_its_replacement_is_like_any_other` in the lab's simulation, and the probe `kept_deposit_is_compared_with_nothing`.
+The probe `kept_deposit_is_compared_with_nothing`.

@@ -16,4 +16,4 @@ It inherits too, until it is published (`lab/machine/inheritance.rs`). From then
 
 ## Tests
 
-`an_abandoned_replacement_of_a_kept_deposit_inherits_until_it_is_published` in the lab's simulation, and the probe `abandoned_replacement_brings_a_removed_disease_back`.
+The probe `abandoned_replacement_brings_a_removed_disease_back`.

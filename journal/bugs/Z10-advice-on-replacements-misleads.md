@@ -19,8 +19,7 @@ A withdrawn rival has a refusal of its own. It says that the deposit is withdraw
 
 ## Tests
 
-`a_withdrawn_reading_knows_of_the_revival_of_an_earlier_one` and `an_abandoned_replacement_spares_a_later_one_and_either_can_be_withdrawn_alone` in the lab's simulation.
-The probe is `second_return_to_a_table_doubles_the_run`. A second one, `withdrawing_a_rival_advises_erasing_the_other`, withdrew one of two rivals. Its scene [no longer gives two](S15-replacements-after-a-lost-disk.md), so it now checks the command's words on the loser of a race.
+The probe is `second_return_to_a_table_doubles_the_run`. Z11 has none, since the loser of a race [no longer gets a number](../one-entry-replaces.md).
 
 ## Cost
 

@@ -16,4 +16,4 @@ Its last step also withdraws the readings that have been retired, as its first s
 
 ## Test
 
-Seed 2623 of `they_do_so_too_if_runs_are_replaced` failed without the fix. `a_rival_that_is_retired_during_the_withdrawal_is_erased_too` stages it.
+Seed 2623 of `they_do_so_too_if_runs_are_replaced` failed without the fix. [One entry of the directory](../one-entry-replaces.md) has since replaced that code.

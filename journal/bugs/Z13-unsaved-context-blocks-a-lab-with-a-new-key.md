@@ -16,4 +16,4 @@ The directory gets only the latest context that is on a disk (`machine/unsaved_c
 
 ## Test
 
-Seeds 2203 and 2508 of `no_confirmed_context_is_undone_or_lost` failed without the fix. `the_directory_gets_no_context_that_is_on_no_disk` in `machine/ledger.rs` shows the rule. It was not staged on real processes.
+Seeds 2203 and 2508 of `no_confirmed_context_is_undone_or_lost` failed without the fix. [One entry of the directory](../one-entry-replaces.md) has since replaced that code.

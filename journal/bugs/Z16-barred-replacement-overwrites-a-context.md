@@ -19,7 +19,7 @@ We first took such failures for a gap in the model, which then allowed an empty 
 
 ## Test
 
-`a_barred_replacement_leaves_the_context_of_a_revival_alone` in the lab's simulation. It was not staged on real processes.
+It was not staged on real processes. [One entry of the directory](../one-entry-replaces.md) has since replaced that code, and its test.
 
 ## Other seeds
 

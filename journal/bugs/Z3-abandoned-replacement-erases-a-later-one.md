@@ -19,7 +19,7 @@ We did not withhold the late file instead, since its record may be on its way al
 ## Tests
 
 Until a curator withdraws a run, the simulation now lets the lab erase only a deposit that some upload replaces. Before the fix, 47 of 300 schedules failed that. It accepts two live readings only if neither replaces the other and every node names the pair.
-The quick test is `an_abandoned_replacement_spares_a_later_one_and_either_can_be_withdrawn_alone`, and the probe is `abandoned_replacement_erases_a_later_one`.
+The quick test is `of_two_replacements_one_is_saved_and_the_other_leaves_nothing`, and the probe is `abandoned_replacement_erases_a_later_one`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-"""deposits.md: the lab finishes an interrupted `--replace` by itself, "and a withdrawal of the run also ends its unfinished replacement".
+"""deposits.md: "A withdrawal also erases its run's files that are set aside".
 
 The release in SPECTRAMESH_OLD leaves replacements of two runs on a node that is down, and withdraws the second run. The mesh is then stopped and
 upgraded. The first run must be searched once, and the second not at all. The lab must go on to replace and withdraw runs."""
@@ -68,8 +68,8 @@ with staged("--labs", 1, "--lab-replicas", 3, binary=OLD) as mesh, ThreadPoolExe
     time.sleep(10.5)
     within(30, lambda: copies(1) == 1)
     print("the six runs are searched so often:", found := [copies(run) for run in receipts])
-    is_named = within(30, lambda: "unfinished replacement of deposit 2" in mesh.run("status", "--lab", "lab-0000").stdout)
+    is_named = within(30, lambda: at_node(mesh, nodes[0], "/v1/deposits")[1].get("set_aside"))
     withdraw(nodes[1], receipts[2])
     is_erased = within(30, lambda: files() == 3)
-    print(f"the unfinished replacement is named: {bool(is_named)}; a second withdrawal erases it: {bool(is_erased)}")
+    print(f"the unfinished replacement is listed as set aside: {bool(is_named)}; a second withdrawal erases it: {bool(is_erased)}")
 sys.exit(found != [1, 0, 1, 1, 0, 0] or not is_named or not is_erased)

@@ -118,6 +118,8 @@ pub const SEEN: &str = "spectramesh-seen";
 pub const UPLOAD: &str = "spectramesh-upload";
 /// The header that has the BLAKE3 hash of the run or library that was converted into the upload.
 pub const CONVERTED_FROM: &str = "spectramesh-converted-from";
+/// The header by which a replacement names a value that it does not inherit, as in `origin=synthetic`.
+pub const NOT_INHERITED: &str = "spectramesh-not-inherited";
 /// The most spectrum hashes that may come before an upload.
 pub const MAX_MARKS: u32 = 1 << 24;
 

@@ -30,8 +30,9 @@ pub use body::{check_texts, parse_search};
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
-    DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MAX_MARKS, PresentContext,
-    Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UPLOAD, Withdrawal,
+    DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MAX_MARKS, NOT_INHERITED,
+    PresentContext, Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UPLOAD,
+    Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use filter_marks::{FilterMark, FilterMarks};

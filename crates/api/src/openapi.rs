@@ -164,6 +164,7 @@ fn filter_marks() {}
         ("SpectraMesh-Seen" = Option<String>, Header, description = "With replace: a tag from /v1/removals. If the lab's has changed since, no withdrawn deposit is brought back."),
         ("SpectraMesh-Upload" = Option<String>, Header, description = "A random name, by which /v1/uploads tells how much of this upload has come."),
         ("SpectraMesh-Converted-From" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the run's or library's own file, in hexadecimal. The lab records it from level 16 on. Once a deposit of that file is withdrawn, another reading of it needs replace with that number."),
+        ("SpectraMesh-Not-Inherited" = Option<String>, Header, description = "With replace: a value of the old context that the replacement does not inherit, as in origin=synthetic. It may be given several times."),
         ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),
         ("tissue" = Option<String>, Query, description = "Such as plasma."),
         ("disease" = Option<String>, Query, description = "Such as COVID-19."),

@@ -59,6 +59,8 @@ pub struct Upload<'a> {
     /// To the lab's [question](api::Question), if it has asked one.
     pub answer: &'a Answer,
     pub context: &'a ContextFields,
+    /// See [`api::NOT_INHERITED`].
+    pub not_inherited: Option<&'a str>,
 }
 
 impl Upload<'_> {
@@ -284,7 +286,11 @@ impl Lab {
             .header(CONTENT_LENGTH, length)
             .header(api::UPLOAD, &name)
             .body(reqwest::Body::wrap_stream(chunks));
-        let given = [(api::SEEN, upload.seen), (api::CONVERTED_FROM, upload.converted_from)];
+        let given = [
+            (api::SEEN, upload.seen),
+            (api::CONVERTED_FROM, upload.converted_from),
+            (api::NOT_INHERITED, upload.not_inherited),
+        ];
         let post = (given.into_iter().filter_map(|(name, value)| Some((name, value?))))
             .fold(post, |post, (name, value)| post.header(name, value));
         let ask = || async {

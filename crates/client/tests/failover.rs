@@ -245,6 +245,7 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         revision: spectra::Revision::CURRENT,
         sources: None,
         converted_from: None,
+        not_inherited: None,
         marks: &[],
         seen: None,
         only_new: false,

@@ -34,11 +34,16 @@ impl DepositContext {
         DepositContext::decode(values.join("\t").trim_end_matches('\t'))
     }
 
-    /// The same without these fields.
-    pub fn without(&self, fields: &[Field]) -> DepositContext {
-        let mut values = [""; Field::ALL.len()];
-        for (field, value) in self.iter().filter(|(field, _)| !fields.contains(field)) {
-            values[field as usize] = value;
+    /// The same without these fields, or without only the given one of a field's values.
+    pub fn without(&self, parts: &[(Field, Option<String>)]) -> DepositContext {
+        let mut values = Field::ALL.map(|_| String::new());
+        for (field, value) in self.iter() {
+            let named = || parts.iter().filter(|(it, _)| *it == field).map(|(_, one)| one);
+            let is_named = |one: &&str| {
+                named().any(|it| it.as_ref().is_none_or(|it| it.eq_ignore_ascii_case(one.trim())))
+            };
+            let left = Vec::from_iter(value.split('|').filter(|it| !is_named(it)));
+            values[field as usize] = left.join("|").trim().into();
         }
         DepositContext(values.join("\t").trim_end_matches('\t').into())
     }

@@ -117,13 +117,18 @@ impl ContextSource<'_> {
         Ok(fields)
     }
 
-    /// An upload cannot say that a replacement inherits every origin but one.
+    /// See [`api::NOT_INHERITED`].
+    pub fn not_inherited(&self, path: &str) -> Option<&'static str> {
+        let is_denied = self.listed(path).is_ok_and(|it| it.denies_synthetic);
+        (is_denied && self.flags.origin.is_none()).then_some("origin=synthetic")
+    }
+
+    /// A deposit that was there before keeps its context.
     pub fn warn_if_still_synthetic(&self, file: &Path, saved: &DepositReceipt) {
         let is_synthetic = |origin: &String| origin.to_ascii_lowercase().contains("synthetic");
         let path = std::path::absolute(file).unwrap_or_default();
         if saved.context.get(Field::Origin.name()).is_some_and(is_synthetic)
-            && self.flags.origin.is_none()
-            && self.listed(&path.to_string_lossy()).is_ok_and(|it| it.denies_synthetic)
+            && self.not_inherited(&path.to_string_lossy()).is_some()
         {
             warn(format!(
                 "warning: deposit {} still has the origin \"synthetic\", which the SDRF file does \

@@ -132,7 +132,9 @@ impl Selection {
             );
         }
         let whole_path = std::path::absolute(path)?;
-        let context = self.context.read()?.of_upload(&whole_path.to_string_lossy())?;
+        let (source, whole_path) = (self.context.read()?, whole_path.to_string_lossy());
+        let (context, not_inherited) =
+            (source.of_upload(&whole_path)?, source.not_inherited(&whole_path));
         let FixedModifications { fixed_modification, preset } = &self.fixed;
         ensure!(
             preset.is_none() || identifications.is_none(),
@@ -170,11 +172,12 @@ impl Selection {
                 left_out,
                 account,
                 context,
+                not_inherited,
             });
         }
         let table = identifications.map(Input::open).transpose()?;
         let conversion = Conversion { spectra, table, rules: self.table_rules()? };
-        Ok(Prepared { context, ..self.rewrite(conversion, &name, has_own_cut)? })
+        Ok(Prepared { context, not_inherited, ..self.rewrite(conversion, &name, has_own_cut)? })
     }
 
     /// The flags that say which of the files' data is deposited, and so count among its sources.
@@ -224,6 +227,7 @@ impl Selection {
             left_out: Some(left_out),
             account,
             context: ContextFields::new(),
+            not_inherited: None,
         })
     }
 }
@@ -250,6 +254,7 @@ pub struct Prepared {
     account: Vec<String>,
     /// An empty value keeps a replacement from inheriting its field.
     context: ContextFields,
+    not_inherited: Option<&'static str>,
 }
 
 impl Prepared {
@@ -310,6 +315,7 @@ impl Prepared {
             seen,
             answer,
             context,
+            not_inherited: self.not_inherited,
         }
     }
 }

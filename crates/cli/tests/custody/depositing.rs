@@ -134,15 +134,16 @@ async fn a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway()
     Faults { cuts: vec![cut], ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
     tokio::time::sleep(Duration::from_secs(1)).await;
     let directory = lab.mesh.directory().unwrap();
-    directory.retire_deposit(LAB, 1).await.unwrap();
     let second = async {
         while directory.roster().await.unwrap().labs[0].deposits < 2 {}
         curator.is_refused(3).await
     };
     tokio::join!(curator.is_refused(2), second);
     assert_eq!(directory.roster().await.unwrap().labs[0].deposits, 3);
+    directory.retire_deposit(LAB, 1).await.unwrap();
 
     // The lab does not know the two numbers, so no answer may count them yet.
+    lab.await_answer(&[1], |coverage| coverage.retired.contains_key(LAB)).await;
     lab.await_vouching(&[1]).await;
     let coverage = lab.await_covered(&[1]).await.coverage;
     assert_eq!(coverage.retired.get(LAB), Some(&vec![1]));

@@ -96,7 +96,7 @@ async fn a_copy_with_other_heights_is_known_by_the_places_of_its_peaks() {
 }
 
 #[tokio::test]
-async fn a_replacement_gets_its_receipt_only_by_withdrawing_what_was_sent_again_meanwhile() {
+async fn a_replacement_under_way_is_called_off_by_keeping_its_deposit() {
     let lab = Lab::of_nodes(3).await;
     let (first, second) = (lab.curator(LAB), lab.curator(NODES[1]));
     first.deposit(1).await;
@@ -117,9 +117,9 @@ async fn a_replacement_gets_its_receipt_only_by_withdrawing_what_was_sent_again_
 
     let mut status = [0; 12];
     replacing.read_exact(&mut status).await.unwrap();
-    if status.ends_with(b"503") {
-        assert_eq!(first.save(query, longer).await.replaced, Some(1));
-    }
+    assert!(status.ends_with(b"409") || status.ends_with(b"503"));
+    assert_eq!(first.list().await.deposits.len(), 1);
+    assert_eq!(first.save(query, longer).await.replaced, Some(1));
     let deposits = first.list().await.deposits;
     assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.withdrawn)), [true, false]);
 }

@@ -33,7 +33,7 @@ pub fn replacement_link(replaced: &[u8; 32], generation: u16) -> ShortDigest {
 /// So many bytes of a link name the replaced deposit.
 pub const LINK_STEM: usize = 14;
 
-/// What a lab [bars](super::bars) to call off the replacements with this link. Ledgers of release 0.4
+/// What a lab bars to call off the replacements with this link. Ledgers of release 0.4
 /// have these bytes.
 pub fn closing_of(link: &ShortDigest) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
@@ -44,7 +44,7 @@ pub fn closing_of(link: &ShortDigest) -> [u8; 32] {
 }
 
 impl State {
-    /// A deposit that is recorded already keeps its number, whatever the condition.
+    /// A deposit that is recorded already is outdated too, since its record may carry another context.
     pub(super) fn commit(
         &mut self,
         id: LabId,
@@ -52,8 +52,8 @@ impl State {
         deposit: NewDeposit,
     ) -> Outcome {
         let lab = &self.labs[&id];
-        if let Some(number) = lab.number_for(&deposit)? {
-            return Ok(number);
+        if lab.number_for(&deposit)?.is_some() {
+            return Err(DirectoryError::Outdated);
         }
         if deposit.reading.provenance.replaces.is_some_and(|it| self.bars(id, &closing_of(&it))) {
             return Err(DirectoryError::CalledOff);
@@ -95,20 +95,38 @@ impl State {
         });
     }
 
-    /// The administrator would take a run for gone that is about to be searched under a new number.
-    pub(super) fn refuse_replaced(&self, id: LabId, number: u32) -> Result<(), DirectoryError> {
-        let Some(lab) = self.labs.get(&id).filter(|lab| !lab.retired_set.contains(&number)) else {
-            return Ok(());
-        };
-        let Some(old) = lab.deposits.get(number) else { return Ok(()) };
-        let stem = replacement_link(&old.digest, 0);
+    /// The replacement of a searched deposit that is not among the first `count`, or published.
+    fn unpublished_successor(&self, id: LabId, number: u32, count: u32) -> Option<u32> {
+        let lab = self.labs.get(&id).filter(|lab| !lab.retired_set.contains(&number))?;
+        let stem = replacement_link(&lab.deposits.get(number)?.digest, 0);
         // All replicas have the open records at hand.
-        let unpublished = lab.published.max(lab.deposits.sealed_count()) + 1..=lab.count();
-        let successor = unpublished.filter_map(|it| lab.deposits.get(it)).find(|new| {
+        let first = lab.published.max(count).max(lab.deposits.sealed_count()) + 1;
+        let successor = (first..=lab.count()).filter_map(|it| lab.deposits.get(it)).find(|new| {
             new.reading.provenance.replaces.is_some_and(|it| it[..LINK_STEM] == stem[..LINK_STEM])
                 && !lab.retired_set.contains(&new.number)
         });
-        let new = successor.map_or(0, |it| it.number);
+        successor.map(|it| it.number)
+    }
+
+    /// A withdrawal that a replacement has overtaken waits for the step that publishes that.
+    pub(super) fn drop_overtaken(
+        &self,
+        id: LabId,
+        withdrawn: &mut Vec<u32>,
+        retired: &[u32],
+        count: u32,
+    ) {
+        let removed = [retired, withdrawn].concat();
+        let is_due = |&old: &u32| {
+            self.unpublished_successor(id, old, count).is_none_or(|new| removed.contains(&new))
+        };
+        withdrawn.retain(|old| self.labs[&id].confirmed_at.is_none() || is_due(old));
+    }
+
+    /// The administrator would take a run for gone that is about to be searched under a new number.
+    pub(super) fn refuse_replaced(&self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+        let successor = self.unpublished_successor(id, number, 0);
+        let new = successor.unwrap_or(0);
         require(
             successor.is_none(),
             format_args!(
@@ -173,7 +191,7 @@ mod tests {
         assert_eq!(commit(state, 0, Some(1), file(3, None)), Ok(3));
         assert_eq!(commit(state, 0, Some(2), file(4, None)), Err(DirectoryError::Outdated));
         assert_eq!(commit(state, 0, None, file(5, None)), Ok(4));
-        assert_eq!(commit(state, 0, Some(1), file(3, None)), Ok(3), "it may be sent twice");
+        assert_eq!(commit(state, 0, Some(4), file(3, None)), Err(DirectoryError::Outdated));
         assert_eq!(commit(state, 0, Some(3), file(4, None)), Ok(5));
     }
 
@@ -202,8 +220,11 @@ mod tests {
         let state = &mut at_level(Level::THIRD);
         commit(state, 0, Some(1), file(2, Some(replacement_link(&[1; 32], 0)))).unwrap();
         assert!(retire(state, 1).unwrap_err().to_string().contains("deposit 2 is replacing"));
+        let replaced = Restoration { withdrawn: vec![1], confirms: true, ..Default::default() };
+        state.confirm(LAB);
+        change(state, LabChange::Restore(replaced.clone(), 1)).unwrap();
+        assert_eq!(state.ledger(LAB, 0).unwrap().retired, [0; 0]);
         let before = state.revision();
-        let replaced = Restoration { withdrawn: vec![1], ..Default::default() };
         change(state, LabChange::Restore(replaced, 2)).unwrap();
         let page = state.changes_since(before, 0);
         assert!(page.complete);

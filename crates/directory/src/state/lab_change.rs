@@ -264,7 +264,7 @@ impl State {
         restoration: Restoration,
         published: Option<u32>,
     ) -> Result<(), DirectoryError> {
-        let Restoration { first, deposits, bins, retired, withdrawn, confirms } = restoration;
+        let Restoration { first, deposits, bins, retired, mut withdrawn, confirms } = restoration;
         let new_bins = self.labs[&id].unknown_bins(bins);
         if !new_bins.is_empty() {
             self.change_lab(id, |_| new_bins);
@@ -285,9 +285,11 @@ impl State {
             self.record_deposit(id, deposit, published.is_none())?;
         }
         if self.level() >= Level::THIRD {
-            let (all, count) = ([&retired[..], &withdrawn].concat(), published.unwrap_or(0));
-            all.iter().try_for_each(|&number| self.check_removal(id, number))?;
+            let count = published.unwrap_or(0);
             self.check_count(id, count)?;
+            self.drop_overtaken(id, &mut withdrawn, &retired, count);
+            let all = [&retired[..], &withdrawn].concat();
+            all.iter().try_for_each(|&number| self.check_removal(id, number))?;
             self.retire_and_publish(id, all, count);
         }
         retired.into_iter().try_for_each(|number| self.retire_own(id, number))?;

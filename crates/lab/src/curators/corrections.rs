@@ -10,9 +10,8 @@ use axum::{Extension, Json};
 use context::{DepositContext, unknown_terms};
 
 use super::context::{CuratorApi, deposit_named};
-use super::given_context::set;
 use crate::chores::losses::LossWatch;
-use crate::machine::{ContextOf, DepositName, Event, ListedContext, Refusal};
+use crate::machine::{ContextOf, DepositName, Event, ListedContext, Refusal, Request};
 
 /// Room for the longest context, even if JSON escapes all of it.
 const MAX_BODY_BYTES: usize = 16 * DepositContext::MAX_BYTES;
@@ -40,9 +39,11 @@ pub async fn correct(
     super::handover::require_no_unlisted_node(&api).await?;
     let saving = async {
         api.driver.send(Event::Losses(losses.on_record().await.map_err(Refusal::NotRecorded)?));
-        set(&api.driver, ContextOf::Deposit(name, seen), context).await
+        api.driver
+            .request(Request::SetContext(ContextOf::Deposit(name, seen), context.clone()))
+            .await
     };
-    let context = api.driver.storage().unless_hung(0, saving).await?.map_err(|it| match it {
+    api.driver.storage().unless_hung(0, saving).await?.map_err(|it| match it {
         Refusal::Withdrawn | Refusal::Retired(_) => Problem::new(
             StatusCode::CONFLICT,
             format!("deposit {deposit} was withdrawn or retired, and so takes no context"),

@@ -20,11 +20,12 @@ use spectra::Revision;
 use super::comparing::keep_hashes;
 use super::context::{CuratorApi, deposit_named, parameters};
 use super::dropped_commands;
-use super::given_context::GivenContext;
 use super::parse::{Conversion, DepositRequest};
 use super::saving::{now, save};
 use super::upload;
-use crate::machine::{DepositName, Event, ListedDeposit, Refusal, Request, Response, Sender};
+use crate::machine::{
+    DepositName, Event, GivenContext, ListedDeposit, Refusal, Request, Response, Sender,
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,7 +76,7 @@ impl Parameters {
         }
     }
 
-    fn context(&self, api: &CuratorApi) -> Result<GivenContext, Problem> {
+    fn context(&self, headers: &HeaderMap) -> Result<GivenContext, Problem> {
         let values = [
             (Field::Organism, &self.organism),
             (Field::Tissue, &self.tissue),
@@ -90,9 +91,14 @@ impl Parameters {
         ];
         let given =
             values.into_iter().filter_map(|(field, value)| Some((field, value.as_deref()?)));
-        let named = given.clone().map(|(field, _)| field).collect();
-        let context = DepositContext::default().with(given)?;
-        Ok(GivenContext { driver: api.driver.clone(), context, named })
+        let mut not_inherited = Vec::from_iter(given.clone().map(|(field, _)| (field, None)));
+        for named in headers.get_all(api::NOT_INHERITED) {
+            let wrong = || Problem::bad_request("SpectraMesh-Not-Inherited takes FIELD=VALUE");
+            let (field, value) =
+                named.to_str().ok().and_then(|it| it.split_once('=')).ok_or_else(wrong)?;
+            not_inherited.push((field.trim().parse()?, Some(value.trim().to_owned())));
+        }
+        Ok(GivenContext { context: DepositContext::default().with(given)?, not_inherited })
     }
 
     fn answer(&self) -> Result<Answer, Problem> {
@@ -126,7 +132,7 @@ pub async fn deposit(
     upload::refuse_form(&headers)?;
     let given = parameters(query)?;
     let (conversion, answer) = (given.conversion()?, given.answer()?);
-    let context = given.context(&api)?;
+    let context = given.context(&headers)?;
     let Parameters { name, skip_invalid, marks, only_new, .. } = given;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
@@ -158,6 +164,9 @@ pub async fn deposit(
     let place = api.uploads.take(curator)?;
     let under_way = api.driver.begin_upload();
     api.driver.request(Request::Admit).await?;
+    if answer.replace.is_some() {
+        api.driver.query(|machine| machine.refuse_replacing())?;
+    }
     // Before the file is received, so that it overrules no withdrawal that comes meanwhile.
     let revival = match answer.replace {
         Some(Replace::Deposit(number)) => api.driver.query(|machine| machine.revival_of(number)),

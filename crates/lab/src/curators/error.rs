@@ -54,8 +54,8 @@ pub enum DepositError {
     )]
     AfterAnother,
     #[error(
-        "deposit {0} was sent again while these files were replacing it, so both are searched; send \
-         these again to withdraw it"
+        "an earlier release saved these files beside deposit {0}, so both are searched; withdraw the \
+         one that you do not want"
     )]
     OldOneKept(u32),
     #[error(
@@ -79,11 +79,6 @@ pub enum DepositError {
          was replaced or deposited. To replace that one too, add --replace={0} (replace={0})"
     )]
     Overtaken(u32),
-    #[error(
-        "these files lost to another replacement of their run, and deposit {0} is searched, so \
-         nothing was deposited. To replace that one, add --replace={0} (replace={0})"
-    )]
-    Outrun(u32),
     #[error(
         "this command is of release 0.3.0 or earlier, and may only restore a lost deposit. Nothing \
          was changed: install the newest `spectramesh`, and repeat it"
@@ -127,13 +122,12 @@ impl From<DepositError> for Problem {
             | DepositError::Withdrawn(_)
             | DepositError::MayBeWithdrawn
             | DepositError::Overtaken(_)
-            | DepositError::Outrun(_)
+            | DepositError::OldOneKept(_)
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother
             | DepositError::Hashing(_)
-            | DepositError::OldOneKept(_)
             | DepositError::Disk(_)
             | DepositError::NoRoom(_)
             | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
@@ -153,7 +147,8 @@ impl From<Refusal> for Problem {
         let status = match &refusal {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
-            Refusal::Replaced(..) | Refusal::LineClosed | Refusal::Withheld => StatusCode::CONFLICT,
+            Refusal::Replaced(..) | Refusal::ChainClosed => StatusCode::CONFLICT,
+            Refusal::LevelTooLow | Refusal::PeerTooOld => StatusCode::CONFLICT,
             Refusal::RivalStays(..) | Refusal::KeptSince(_) => StatusCode::CONFLICT,
             Refusal::NotThatDispute(_) | Refusal::NoDispute(_) => StatusCode::CONFLICT,
             Refusal::ContextMoved(..) | Refusal::ContextLost => StatusCode::CONFLICT,

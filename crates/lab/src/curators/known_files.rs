@@ -9,7 +9,7 @@ use spectra::{Provenance, Revision, ShortDigest};
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport, Survey};
-use crate::machine::{Evidence, Recognised, Request};
+use crate::machine::{Evidence, Link, Recognised};
 use crate::storage::Storage;
 
 /// A deposit that is durable on this disk.
@@ -25,17 +25,9 @@ impl Staged {
         disk: &Storage,
         request: &DepositRequest,
         digest: Digest,
-        replaces: Option<&Digest>,
+        replaces: Option<ShortDigest>,
     ) -> Result<Staged, DepositError> {
         let deposit = (digest, request.provenance(replaces));
-        let save_context = || {
-            if let Some(name) = deposit.1.replaces {
-                let marking = Request::MeanToReplace(digest, name, request.seen_kept);
-                tokio::runtime::Handle::current()
-                    .block_on(request.context.driver.request(marking))?;
-            }
-            Ok(request.context.save_before_file(digest, replaces.zip(deposit.1.replaces))?)
-        };
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
         let (manifest, report) = parse::stage(
             &disk.library,
@@ -44,7 +36,6 @@ impl Staged {
             deposit,
             request.skip_invalid,
             Readers::Current,
-            save_context,
         )?;
         Ok(Staged { digest, manifest, report })
     }
@@ -60,7 +51,7 @@ impl Staged {
         let deposit = (record.digest, record.reading.provenance);
         let builder = disk.library.index().builder();
         let (manifest, report) =
-            parse::stage(&disk.library, builder, request, deposit, true, readers, || Ok(()))?;
+            parse::stage(&disk.library, builder, request, deposit, true, readers)?;
         Ok(Staged { digest: record.digest, manifest, report })
     }
 }
@@ -100,8 +91,10 @@ impl KnownFiles {
         Ok(KnownFiles { held, survey, is_same, restored_by: proof.map(|it| it.0) })
     }
 
-    pub fn evidence(&self) -> Evidence {
+    /// `link_of` judges the provenance of the file that is held.
+    pub fn evidence(&self, link_of: impl FnOnce(Provenance) -> Link) -> Evidence {
         Evidence {
+            link: self.held.as_ref().map_or(Link::None, |it| link_of(it.provenance)),
             is_held: self.held.is_some(),
             has_same_entries: self.is_same,
             had_same_entries: self.restored_by.is_some(),

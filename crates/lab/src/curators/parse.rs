@@ -5,14 +5,13 @@ use formats::{FileError, LibraryItem, LibraryReader, Readers};
 use index::SegmentBuilder;
 use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
 use parking_lot::Mutex;
-use spectra::{Entry, Provenance, Revision, ShortDigest, shorten};
+use spectra::{Entry, Provenance, Revision, ShortDigest};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::error::DepositError;
-use super::given_context::GivenContext;
 use super::read_ahead::read_ahead;
 use super::upload::Upload;
-use crate::machine::{self, Sender};
+use crate::machine::{self, GivenContext, Sender};
 
 const MAX_PROBLEMS_LISTED: usize = 1000;
 /// A smaller file is parsed in a few hundredths of a second, so a second thread would gain nothing.
@@ -62,15 +61,14 @@ impl DepositRequest {
     }
 
     /// That of a new deposit of this upload.
-    pub fn provenance(&self, replaces: Option<&Digest>) -> Provenance {
+    pub fn provenance(&self, replaces: Option<ShortDigest>) -> Provenance {
         let revision = self.conversion.map_or(Revision::CURRENT, |it| it.revision);
-        let revival = self.revival.filter(|(withdrawn, _)| Some(withdrawn) == replaces);
         let origin = self.converted_from.as_ref();
         Provenance {
             converted: self
                 .conversion
                 .map(|_| Provenance::name_conversion(&self.upload.digest, origin)),
-            replaces: revival.map(|(_, name)| name).or(replaces.map(shorten)),
+            replaces,
             ..Provenance::of(revision.min(Revision::CURRENT))
         }
     }
@@ -118,8 +116,7 @@ pub fn survey_as(
     Ok(Survey { spectra, entries: digest.finish(), read_alike_since, report: entries.report() })
 }
 
-/// Makes the file's entries durable here, as the deposit with this digest. `before_keeping` is
-/// called once all have been read, so a file that is refused leaves nothing behind.
+/// Makes the file's entries durable here, as the deposit with this digest.
 pub fn stage(
     library: &Library,
     builder: SegmentBuilder,
@@ -127,7 +124,6 @@ pub fn stage(
     (digest, provenance): (Digest, Provenance),
     skip_invalid: bool,
     readers: Readers,
-    before_keeping: impl Fn() -> Result<(), DepositError>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid, readers)?;
     let is_large = request.upload.file.written() >= LARGE_FILE_BYTES;
@@ -135,11 +131,11 @@ pub fn stage(
         let mut count = 0;
         let all = std::iter::from_fn(|| match entries.next() {
             None if count > 0 => {
-                // What follows may wait for a far directory, and other uploads must not queue behind that.
+                // What follows waits for the disk, and other uploads must not queue behind that.
                 if std::mem::take(&mut count) <= FEW_ENTRIES && !is_large {
                     request.parser.lock().take();
                 }
-                before_keeping().err().map(Err)
+                None
             }
             next => next.inspect(|_| count += 1),
         });

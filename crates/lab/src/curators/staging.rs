@@ -2,29 +2,29 @@
 
 use std::sync::Arc;
 
-use directory::NewDeposit;
 use library::{Digest, SpectrumHashes};
+use spectra::ShortDigest;
 
 use super::context::CuratorApi;
 use super::error::DepositError;
 use super::known_files::{self, KnownFiles, Staged};
 use super::parse::DepositRequest;
 use super::{comparing, doubts};
-use crate::machine::{Doubt, Objection, Recognised, Request, Sender, Verdict, judge_upload};
+use crate::machine::{Doubt, Link, Objection, Recognised, Request, Sender, Verdict, judge_upload};
 use crate::storage::Storage;
 
 pub enum Staging {
     Done(Staged),
-    /// This earlier upload must be saved, and then the upload staged again.
-    After(NewDeposit),
+    /// This earlier upload must be discarded, and then the upload staged again.
+    After(Digest),
 }
 
 /// With the digest of the recorded deposit that the files were, if any. The upload that this one has
-/// `finished` came before it, whatever number it has got.
+/// `awaited` came before it, whatever number it has got.
 pub async fn stage(
     api: &Arc<CuratorApi>,
     request: &Arc<DepositRequest>,
-    finished: Option<Digest>,
+    awaited: Option<Digest>,
 ) -> Result<(Staging, Option<Digest>), DepositError> {
     let (driver, sources) = (&api.driver, request.conversion.map(|it| it.sources));
     let recognise = || driver.query(|machine| machine.recognise(request.upload.digest, sources));
@@ -41,11 +41,18 @@ pub async fn stage(
         api.await_names().await?;
         found = recognise();
     }
-    let recorded = found.record.as_ref().map(|record| record.digest);
+    let mut recorded = found.record.as_ref().map(|record| record.digest);
     let numbers = request.seen_deposits.zip(found.record.as_ref().map(|it| it.number));
-    found.is_unseen = recorded != finished && numbers.is_some_and(|(seen, own)| seen < own);
+    found.is_unseen = recorded != awaited && numbers.is_some_and(|(seen, own)| seen < own);
     let touched = [found.digest, found.next];
-    let staged = judge_and_stage(api, request, Arc::new(found)).await;
+    let mut staged = judge_and_stage(api, request, Arc::new(found)).await;
+    // The same files may have been sent to another node too, and have got their number meanwhile.
+    let found = Recognised { is_unseen: true, ..recognise() };
+    if staged.is_err() && found.record.as_ref().is_some_and(|it| Some(it.digest) != recorded) {
+        recorded = Some(found.digest);
+        request.parser.lock().take();
+        staged = judge_and_stage(api, request, Arc::new(found)).await;
+    }
     touched.into_iter().for_each(|digest| driver.note_file(digest));
     Ok((staged?, recorded))
 }
@@ -65,7 +72,8 @@ async fn judge_and_stage(
         // The refusal matters more than a file that cannot be read.
         let _ = comparing::learn(api, request, found.digest).await;
     }
-    let evidence = known.as_ref().map(KnownFiles::evidence).unwrap_or_default();
+    let link_of = |it| driver.query(|own| own.link_of(found.digest, it, request.revival.is_some()));
+    let evidence = known.as_ref().map(|it| it.evidence(link_of)).unwrap_or_default();
     let mut verdict = judge_upload(&upload, &found, evidence);
     let compare = async |digests| {
         let to_compare = driver.query(|machine| machine.to_compare(upload.sender))?;
@@ -75,9 +83,10 @@ async fn judge_and_stage(
     match verdict {
         Verdict::Compare(reread) => verdict = compare((found.next, reread)).await?,
         // The file was set aside, and a copy may have been saved since.
-        Verdict::Same if found.record.is_none() && upload.answer.replace.is_none() => {
+        Verdict::Same if found.record.is_none() && evidence.link == Link::None => {
             match compare((found.digest, None)).await? {
-                Verdict::Saves { .. } => {}
+                Verdict::Saves { replaced: None, .. } => {}
+                Verdict::Saves { .. } => verdict = Verdict::DiscardFirst,
                 objection => verdict = objection,
             }
         }
@@ -90,10 +99,20 @@ async fn judge_and_stage(
     {
         return Err(DepositError::MayBeWithdrawn);
     }
+    let link = match verdict {
+        Verdict::Saves { replaced: Some(old), .. } => {
+            let revival = request.revival.filter(|it| it.0 == old).map(|it| it.1);
+            Some(driver.query(|it| it.link_to(found.next, old, revival, request.seen_kept))?)
+        }
+        _ => None,
+    };
     let turn = api.parsers.clone().acquire_owned().await;
     *request.parser.lock() = turn.ok();
     let request = request.clone();
-    driver.storage().blocking(move |disk| carry_out(verdict, disk, &request, &found, known)).await
+    driver
+        .storage()
+        .blocking(move |disk| carry_out(verdict, disk, &request, &found, known, link))
+        .await
 }
 
 /// Blocks.
@@ -103,6 +122,7 @@ fn carry_out(
     request: &DepositRequest,
     found: &Recognised,
     known: Option<KnownFiles>,
+    link: Option<ShortDigest>,
 ) -> Result<Staging, DepositError> {
     // A repeat of a restoration finds the deposit there.
     let is_about_a_loss = matches!(
@@ -119,16 +139,13 @@ fn carry_out(
         Verdict::Same => known().confirm(found.digest),
         Verdict::Restores => known().restore(disk, request, record())?,
         Verdict::Compare(_) => unreachable!("the comparison has been made"),
-        Verdict::Saves { replaced, waived } => {
-            let staged = Staged::anew(disk, request, found.next, replaced.as_ref())?;
+        Verdict::Saves { waived, .. } => {
+            let staged = Staged::anew(disk, request, found.next, link)?;
             let none = SpectrumHashes::default();
             waived.iter().try_for_each(|digest| disk.withdrawn_hashes.keep(digest, &none))?;
             staged
         }
-        Verdict::FinishFirst => {
-            let Staged { digest, manifest, .. } = known().confirm(found.digest);
-            return Ok(Staging::After(disk.describe(digest, manifest)));
-        }
+        Verdict::DiscardFirst => return Ok(Staging::After(found.digest)),
         Verdict::Ask(Doubt::OtherFlags) => return Err(known_files::ask_about_flags(record())),
         Verdict::Ask(Doubt::LostAndReadOtherwise) => return Err(known().ask_about_loss(record())),
         Verdict::Ask(Doubt::Copies { same, possible, is_known }) => {
@@ -157,7 +174,6 @@ impl From<Objection> for DepositError {
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
             Objection::Withdrawn(number) => DepositError::Withdrawn(number),
             Objection::Overtaken(number) => DepositError::Overtaken(number),
-            Objection::Outrun(number) => DepositError::Outrun(number),
             Objection::AfterAnother => DepositError::AfterAnother,
         }
     }

@@ -3,13 +3,13 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use directory::{DirectoryClient, DirectoryError, Losses, Reading};
+use directory::{DirectoryClient, DirectoryError, Losses, Reading, Restoration};
 use library::{Digest, Error, Library};
 use spectra::LabId;
 
 use crate::machine::{
-    Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, UnprovenDeposit,
-    VersionedContext,
+    Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, RecordTerms,
+    UnprovenDeposit,
 };
 use crate::replication::link::LinkError;
 use crate::replication::peer::Peer;
@@ -25,7 +25,6 @@ pub trait ProgressSink: Sync {
     fn link_version(&self, peer: PeerId, version: u16);
     /// The reading that the ledger has for a deposit.
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading>;
-    fn context_of(&self, digest: &Digest) -> Option<VersionedContext>;
     fn index(&self) -> impl Future<Output = ()> + Send;
 }
 
@@ -61,7 +60,12 @@ impl Effects {
                         progress.tell(Event::Bars(era, digests));
                         progress.tell(Event::Losses(losses));
                     }
-                    directory.ledger(after).await
+                    let page = directory.ledger(after).await?;
+                    let contexts =
+                        page.deposits.iter().filter_map(|it| storage.names.open_context(it));
+                    let (all, is_confirmed) = (contexts.collect(), page.is_confirmed);
+                    progress.tell(Event::Contexts { all, is_confirmed });
+                    Ok(page)
                 };
                 Event::Read(reading.await)
             }
@@ -95,24 +99,28 @@ impl Effects {
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),
-            Action::Record(era, mut deposit, basis) => {
-                let digest = deposit.digest;
-                if let Some(context) = progress.context_of(&digest) {
-                    deposit.name = storage.names.with_context(&deposit.name, &context);
+            Action::Record(era, mut deposit, RecordTerms { basis, condition, context }) => {
+                let (digest, directory) = (deposit.digest, directory.in_era(era));
+                if let Some(context) = &context {
+                    deposit.name = storage.names.with_context(&deposit.name, context);
                 }
-                Event::Recorded {
-                    digest,
-                    era,
-                    number: directory.in_era(era).record_deposit_since(basis, deposit).await,
-                }
+                let number = match condition {
+                    Some(condition) => directory.commit_deposit(basis, condition, deposit).await,
+                    None => directory.record_deposit_since(basis, deposit).await,
+                };
+                Event::Recorded { digest, context, era, number }
             }
             Action::Bar(era, digests) => Event::Barred(directory.in_era(era).bar(&digests).await),
             Action::RecordLosses(era, lost) => {
                 let losses = directory.report_own_losses(*lab, era, &lost).await;
                 Event::LossesRecorded(losses.map(|losses| progress.tell(Event::Losses(losses))))
             }
-            Action::Publish(era, count) => {
+            Action::Publish(era, count, withdrawn) if withdrawn.is_empty() => {
                 Event::Published(directory.in_era(era).publish(count).await)
+            }
+            Action::Publish(era, count, withdrawn) => {
+                let replaced = Restoration { withdrawn, ..Restoration::default() };
+                Event::Published(directory.in_era(era).restore(replaced, count).await)
             }
             Action::Compare(peer, own) => match compare(peer, own).await {
                 Err(LinkError::Revoked(_)) => Event::PeerRevoked(peer),

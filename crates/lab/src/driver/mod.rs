@@ -21,7 +21,7 @@ use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
 use crate::machine::{
     Action, Boot, Event, Health, IndexContents, LabMachine, PeerId, Refusal, Request, RequestId,
-    Response, SearchStatus, VersionedContext,
+    Response, SearchStatus,
 };
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
@@ -106,7 +106,7 @@ impl Drop for UploadUnderWay {
 }
 
 impl Driver {
-    /// `boot` has all but the index. Nothing is searchable until the directory has been read.
+    /// `boot` has all but the index and the level. Nothing is searchable until the directory has been read.
     pub fn start(
         lab: spectra::LabId,
         boot: Boot,
@@ -116,7 +116,8 @@ impl Driver {
         access: Arc<AccessStore>,
     ) -> Arc<Driver> {
         let snapshot = storage.library.index().snapshot();
-        let boot = Boot { index: contents_of(&snapshot), ..boot };
+        let level = directory.endpoint().level().heard();
+        let boot = Boot { index: contents_of(&snapshot), level, ..boot };
         let machine = LabMachine::new(boot, DualClockInstant::now());
         let driver = Arc::new(Driver {
             wake_at: watch::Sender::new(machine.wake_at()),
@@ -218,6 +219,10 @@ impl Driver {
     }
 
     fn handle(self: &Arc<Self>, locked: &mut Locked, event: Event, index: Option<Arc<Snapshot>>) {
+        let level = self.effects.directory.endpoint().level().heard();
+        if level != locked.machine.level() && !matches!(event, Event::Level(_)) {
+            self.handle(locked, Event::Level(level), None);
+        }
         let actions = locked.machine.handle(event, DualClockInstant::now());
         let (status, wake_at) = (locked.machine.status(), locked.machine.wake_at());
         let is_new = *self.status.borrow() != status;
@@ -271,18 +276,13 @@ impl ProgressSink for Arc<Driver> {
     }
 
     fn link_version(&self, peer: PeerId, version: u16) {
-        let is_030 = version == net::Level::FIRST;
-        if self.query(|machine| machine.is_peer_030(peer)) != Some(is_030) {
-            self.send(Event::PeerRelease { peer, is_030 });
+        if self.query(|machine| machine.peer_version(peer)) != Some(version) {
+            self.send(Event::PeerVersion { peer, version });
         }
     }
 
     fn recorded_reading(&self, digest: &Digest) -> Option<Reading> {
         self.query(|machine| machine.record_of(digest).map(|record| record.reading))
-    }
-
-    fn context_of(&self, digest: &Digest) -> Option<VersionedContext> {
-        self.query(|machine| machine.context_to_record(digest).cloned())
     }
 
     async fn index(&self) {

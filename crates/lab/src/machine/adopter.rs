@@ -7,10 +7,12 @@ use std::time::Instant;
 use directory::NewDeposit;
 
 use super::inventory::Inventory;
+use super::line_marks::{Topic, note_of};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::refusal::Refusal;
 use super::requests::commit::Commit;
 use super::services::Services;
+use super::submission::Submission;
 use super::turn::{RETRY, Turn};
 
 #[derive(Default)]
@@ -76,7 +78,10 @@ impl Adopter {
                 return false;
             }
             let digest = first.digest;
-            let commit = self.commit.get_or_insert_with(|| Commit::new(first.clone(), false));
+            // Under the number that it has lost, it may have withdrawn what it replaces.
+            let revives = services.inventory.ledger().has_note(Topic::Displaced, note_of(&digest));
+            let submission = || Submission { revives, ..Submission::of(first.clone()) };
+            let commit = self.commit.get_or_insert_with(|| Commit::new(submission(), false));
             match commit.step(services, turn) {
                 None => return false,
                 Some(Ok(deposit)) => tracing::info!(deposit, "adopted a file"),

@@ -40,9 +40,9 @@ impl BarMirror {
         self.writes.outcome(ticket)
     }
 
-    /// Whether the directory has all that it will take.
-    pub fn is_at_rest(&self, era: Era, ledger: &Ledger) -> bool {
-        self.is_declined || self.era == Some(era) && self.recorded.len() == ledger.withdrawn().len()
+    /// The one in which it was last written to.
+    pub fn era(&self) -> Option<Era> {
+        self.era
     }
 
     pub fn is_declined(&self) -> bool {

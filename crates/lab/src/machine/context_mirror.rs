@@ -222,7 +222,7 @@ impl ContextMirror {
 fn to_seal(digest: &Digest, ledger: &Ledger) -> Option<ToSeal> {
     let record =
         ledger.record(ledger.number_of(digest)?).filter(|_| !ledger.is_withdrawn(digest))?;
-    let context = ledger.context_to_record(digest).cloned();
+    let context = ledger.contexts().get(digest).cloned();
     let lost = ledger.contexts().lacking().get(digest).copied().map(uncopied);
     let lost = lost.filter(|&lost| context.as_ref().is_none_or(|it| it.version < lost));
     Some(ToSeal { record: record.clone(), context: context.filter(|_| lost.is_none()), lost })

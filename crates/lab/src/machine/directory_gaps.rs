@@ -9,8 +9,7 @@ use library::Digest;
 use spectra::{Bins, History};
 
 use super::inventory::Inventory;
-use super::ledger::{Ledger, absent_from};
-use super::lines::Fate;
+use super::ledger::absent_from;
 use super::protocol::FileDescription;
 
 /// Until the lab is confirmed, any of its nodes may have the records beyond this one dropped.
@@ -22,16 +21,21 @@ pub fn up_to(count: u32, numbers: &[u32]) -> Vec<u32> {
     numbers.iter().copied().filter(|&number| number <= count).collect()
 }
 
-/// The numbers of those of the `withdrawn` that the directory has not withdrawn for good.
+/// The numbers of those of the `withdrawn` that the directory has not withdrawn for good. One that a
+/// replacement has overtaken is left to the step that publishes that.
 pub fn unrecorded_withdrawals(
     withdrawn: &BTreeSet<Digest>,
-    ledger: &Ledger,
+    inventory: &Inventory,
     page: &DepositPage,
 ) -> Vec<u32> {
-    let numbers = withdrawn.iter().filter_map(|digest| ledger.number_of(digest));
+    let records = withdrawn.iter().filter_map(|digest| inventory.ledger().record_of(digest));
     let is_recorded =
         |number| number <= final_count(page) && page.withdrawn.binary_search(&number).is_ok();
-    numbers.filter(|&number| !is_recorded(number)).collect()
+    let is_overtaken = |old: &RecordedDeposit| {
+        let heir = inventory.chains().heir(old.digest).filter(|it| it.number > page.published);
+        heir.is_some() && page.is_confirmed && !page.retired.contains(&old.number)
+    };
+    records.filter(|it| !is_recorded(it.number) && !is_overtaken(it)).map(|it| it.number).collect()
 }
 
 /// The files whose bins the directory needs. A `tip` adds those that may get a new number.
@@ -59,13 +63,15 @@ pub fn build(
         first: kept + 1,
         // In their old order, so that gateways which remember it still mean the same by a count.
         retired: absent_from(&up_to(kept, &page.retired), ledger.retired()),
-        withdrawn: unrecorded_withdrawals(ledger.withdrawn(), ledger, page),
+        withdrawn: unrecorded_withdrawals(ledger.withdrawn(), inventory, page),
         ..Restoration::default()
     };
-    lost.retired.extend(inventory.lines().to_retire_again());
+    lost.retired.extend(inventory.chains().to_retire_again());
     files.retain(|FileDescription { deposit, .. }| {
-        let fate = inventory.lines().fate(deposit.digest, deposit.reading.provenance.replaces);
-        !ledger.is_withdrawn(&deposit.digest) && fate == Fate::Numbered
+        // A replacement gets a new number only by a commit.
+        let is_known = ledger.number_of(&deposit.digest).is_some();
+        !ledger.is_withdrawn(&deposit.digest)
+            && (is_known || deposit.reading.provenance.replaces.is_none())
     });
     inventory.sort_for_recording(&mut files);
     let mut files = files.into_iter().map(|file| file.deposit).peekable();

@@ -122,8 +122,8 @@ impl DirectoryRead {
         let has_gaps = has_lost
             // The ledger may have been cut short just now.
             || page.published < self.published.min(ledger.published())
-            || inventory.lines().to_retire_again().next().is_some()
-            || !unrecorded_withdrawals(&self.withdrawn, ledger, page).is_empty();
+            || inventory.chains().to_retire_again().next().is_some()
+            || !unrecorded_withdrawals(&self.withdrawn, inventory, page).is_empty();
         DirectoryVerdict::Agrees { has_gaps }
     }
 }
@@ -182,7 +182,11 @@ pub fn rescue_losers(
         let ledger = inventory.ledger();
         let is_removed =
             ledger.is_withdrawn(&record.digest) || page.retired.contains(&record.number);
-        if !is_removed && ledger.number_of(&record.digest).is_none() {
+        // Of two replacements of one deposit, the side that the operator has chosen keeps its own.
+        let link = record.reading.provenance.replaces;
+        let is_free =
+            link.is_none_or(|it| inventory.chains().admit(record.digest, it, true).is_ok());
+        if !is_removed && is_free && ledger.number_of(&record.digest).is_none() {
             inventory
                 .append(RecordedDeposit { number: ledger.count() + 1, ..record.clone() }, turn);
         }

@@ -103,8 +103,7 @@ pub struct DirectoryReconciler {
     settlement: Option<Settlement>,
     /// How often the lab's nodes had started at the latest read, if there has been one.
     starts: Option<u64>,
-    /// How many records the ledger shared with the latest read that it took in.
-    read_through: Option<u32>,
+    has_read: bool,
     /// The number up to which this pass publishes.
     to_publish: u32,
     /// The directory's counts of published deposits and of withdrawals at the latest pass that succeeded.
@@ -225,13 +224,7 @@ impl DirectoryReconciler {
 
     /// Whether any read has been taken into the ledger since the node started.
     pub fn has_read(&self) -> bool {
-        self.read_through.is_some()
-    }
-
-    /// Whether the next read may show that this record is published already. While no era is known
-    /// nothing can wait for that, since the pass that confirms the lab publishes all records.
-    pub fn has_yet_to_read(&self, number: u32) -> bool {
-        self.era.is_some() && self.read_through < Some(number)
+        self.has_read
     }
 
     pub fn recorded_count(&self) -> u32 {
@@ -344,7 +337,7 @@ impl DirectoryReconciler {
         if !self.marks.suffice_for(&page, self.standing.is_reconciled) {
             return self.request();
         }
-        self.read_through = Some(agreed_count(&page));
+        self.has_read = true;
         self.dispute.take_if(|known| undecided(inventory.ledger(), &page) != Some(*known));
         self.histories_differ = self.dispute.is_some();
         self.to_publish = inventory.ledger().published();
@@ -540,7 +533,7 @@ impl DirectoryReconciler {
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
         if page.is_confirmed || has_new_numbers || ledger.has_left() {
-            return self.send(page, lost, has_new_numbers, ledger, turn);
+            return self.send(page, lost, has_new_numbers, inventory, turn);
         }
         let must_go_first = |it: &RecordedDeposit| {
             it.reading.provenance.replaces.is_some() || ledger.contexts().get(&it.digest).is_some()
@@ -562,21 +555,23 @@ impl DirectoryReconciler {
         Some(*tickets.get_or_insert_with(ask))
     }
 
-    pub fn confirm(&mut self, ledger: &Ledger, turn: &mut Turn) {
+    pub fn confirm(&mut self, inventory: &Inventory, turn: &mut Turn) {
         let Stage::GivingBack(page, lost, _) = std::mem::take(&mut self.stage) else {
             unreachable!("only a pass that has given back confirms")
         };
-        self.send(page, Restoration { confirms: true, ..lost }, false, ledger, turn);
+        self.send(page, Restoration { confirms: true, ..lost }, false, inventory, turn);
     }
 
     fn send(
         &mut self,
         page: DepositPage,
-        lost: Restoration,
+        mut lost: Restoration,
         has_new_numbers: bool,
-        ledger: &Ledger,
+        inventory: &Inventory,
         turn: &mut Turn,
     ) {
+        let ledger = inventory.ledger();
+        lost.withdrawn.extend(inventory.chains().withdrawn_by(self.to_publish));
         if ledger.has_left() {
             // A peer has just said so. Gateways would cover a lab that was confirmed now.
             self.stage = Stage::Idle;
@@ -602,7 +597,8 @@ impl DirectoryReconciler {
         turn: &mut Turn,
     ) {
         if outcome.is_ok() && matches!(self.stage, Stage::Restoring { .. }) {
-            inventory.ledger_mut().note_published(self.to_publish);
+            let count = inventory.chains().without_doubles(self.to_publish);
+            inventory.ledger_mut().note_published(count);
         }
         match (std::mem::take(&mut self.stage), outcome) {
             (

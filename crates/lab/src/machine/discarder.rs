@@ -13,7 +13,7 @@ use super::turn::{RETRY, Turn};
 enum Stage {
     #[default]
     Idle,
-    /// A file's record may be on its way, and only the mark of its line keeps that from being published.
+    /// A file's record may be on its way, and only the end of its link keeps that from being searched.
     SavingMarks(Ticket),
     Erasing,
     Pausing(Instant),
@@ -63,10 +63,10 @@ impl Discarder {
 
     pub fn on_discarded(&mut self, outcome: Result<(), String>, turn: &Turn) {
         if let Err(reason) = outcome {
-            tracing::error!(reason, "cannot erase a withdrawn run's unfinished upload");
+            tracing::error!(reason, "cannot erase an unfinished upload");
             self.stage = self.give_up(turn);
         } else {
-            tracing::info!(files = self.files.len(), "erased unfinished uploads of withdrawn runs");
+            tracing::info!(files = self.files.len(), "erased unfinished uploads");
             *self = Discarder::default();
         }
     }

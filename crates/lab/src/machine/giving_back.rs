@@ -39,6 +39,6 @@ pub fn step(services: &mut Services, turn: &mut Turn) {
             reconciler.vouching.on_unconfirmed(era);
         }
         lost_contexts::recall(inventory.ledger_mut());
-        reconciler.confirm(inventory.ledger(), turn);
+        reconciler.confirm(inventory, turn);
     }
 }

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use directory::RecordedDeposit;
 use library::Digest;
 
+use super::chains::{ChainIndex, Chains};
 use super::ledger::Ledger;
 use super::line_marks::is_line_mark;
-use super::lines::{Lines, LinesOf};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
@@ -18,7 +18,7 @@ use super::unnumbered::Unnumbered;
 
 pub struct Inventory {
     ledger: Ledger,
-    lines: Lines,
+    chains: ChainIndex,
     /// The files that the log holds whole, for all that is known.
     files: HashSet<Digest>,
     index: IndexContents,
@@ -47,7 +47,7 @@ impl Inventory {
             unnumbered,
             uploads: 0,
             unerased: [(); 2].map(|()| ledger.withdrawn_files().copied().collect()),
-            lines: Lines::default(),
+            chains: ChainIndex::default(),
             files: files.into_iter().collect(),
             unproven: BTreeMap::new(),
             to_prove: BTreeSet::new(),
@@ -61,7 +61,7 @@ impl Inventory {
         inventory.unproven = unrecorded.map(|(_, file)| (*file, inventory.holds(file))).collect();
         let has_record = |file: &Digest| inventory.ledger.number_of(file).is_some();
         inventory.to_prove = inventory.unproven.keys().copied().filter(has_record).collect();
-        inventory.lines.update(&inventory.ledger);
+        inventory.chains.update(&inventory.ledger);
         let numbers = 1..=inventory.ledger.count();
         inventory.unsearchable = numbers.filter(|&number| inventory.is_needed(number)).collect();
         inventory
@@ -76,12 +76,12 @@ impl Inventory {
         &mut self.ledger
     }
 
-    pub fn lines(&self) -> LinesOf<'_> {
-        self.lines.of(&self.ledger)
+    pub fn chains(&self) -> Chains<'_> {
+        self.chains.of(&self.ledger)
     }
 
-    pub fn unfinished_replacements(&mut self) -> &mut BTreeSet<u32> {
-        &mut self.lines.unfinished
+    pub fn forget_finished_chains(&mut self) {
+        self.chains.forget_finished(&self.ledger);
     }
 
     pub fn index(&self) -> &IndexContents {
@@ -167,7 +167,7 @@ impl Inventory {
         let (digest, count) = (record.digest, self.ledger.count());
         let fits = self.ledger.append(record);
         if self.ledger.count() > count {
-            self.lines.update(&self.ledger);
+            self.chains.update(&self.ledger);
             self.review(digest, turn);
         }
         fits
@@ -181,7 +181,7 @@ impl Inventory {
             self.unproven.entry(digest).or_insert(self.files.contains(&digest));
             self.review(digest, turn);
         }
-        self.lines.update(&self.ledger);
+        self.chains.update(&self.ledger);
     }
 
     /// As [`Ledger::set_retired`]. Says whether any was new.

@@ -16,7 +16,6 @@ use super::agreements::{Agreement, Agreements};
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
 use super::line_marks::{LineMark, Note, Topic, is_line_mark, note_of};
-use super::unsaved_contexts::UnsavedContexts;
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,7 +57,6 @@ pub struct Ledger {
     unsaved: Vec<Fact>,
     /// Those of the withdrawn that no write is known to have put into the file.
     unsaved_withdrawals: BTreeSet<Digest>,
-    unsaved_contexts: UnsavedContexts,
     /// The file is damaged, or something was dropped or reordered, which appending cannot say.
     needs_rewrite: bool,
 }
@@ -83,7 +81,7 @@ impl Ledger {
         retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
         ledger.set_retired(&retired);
         ledger.unsaved.clear();
-        (ledger.unsaved_withdrawals, ledger.unsaved_contexts) = Default::default();
+        ledger.unsaved_withdrawals.clear();
         let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
         ledger.agreements.truncate(ledger.count());
         ledger.checked = CheckedReadings::at_start(ledger.agreements());
@@ -98,8 +96,9 @@ impl Ledger {
 
     /// The facts that the file lacks, and whether they replace it.
     pub fn take_unsaved(&mut self) -> (Vec<Fact>, bool) {
-        let unsaved = std::mem::take(&mut self.unsaved);
-        self.unsaved_contexts.on_writing(&self.contexts);
+        let mut unsaved = std::mem::take(&mut self.unsaved);
+        // A power cut may keep only the start, and must leave no record without its context.
+        unsaved.sort_by_key(|fact| !matches!(fact, Fact::Context(_)));
         if !std::mem::take(&mut self.needs_rewrite) {
             return (unsaved, false);
         }
@@ -120,14 +119,6 @@ impl Ledger {
             _ => None,
         });
         self.unsaved_withdrawals = later.collect();
-        self.unsaved_contexts.on_saved(&self.contexts);
-    }
-
-    /// The latest context of this deposit that some disk has.
-    pub fn context_to_record(&self, digest: &Digest) -> Option<&VersionedContext> {
-        self.unsaved_contexts
-            .latest_saved(digest, &self.contexts)
-            .filter(|_| !self.is_withdrawn(digest))
     }
 
     /// Whether a restart would forget this withdrawal.
@@ -259,11 +250,6 @@ impl Ledger {
         self.is_withdrawn(&mark.digest())
     }
 
-    /// See [`LineMark::and_its_like`].
-    pub fn has_mark_like(&self, mark: LineMark) -> bool {
-        self.withdrawn.range(mark.and_its_like()).next().is_some()
-    }
-
     pub fn note(&mut self, topic: Topic, note: Note) {
         self.withdraw(topic.with(note));
     }
@@ -288,7 +274,6 @@ impl Ledger {
 
     /// Keeps it, unless a later one is known.
     pub fn take_context(&mut self, new: &VersionedContext) {
-        let before = self.contexts.get(&new.digest).filter(|it| it.version < new.version).cloned();
         if !self.contexts.take(new, self.number_of(&new.digest)) {
             return;
         }
@@ -296,11 +281,10 @@ impl Ledger {
             self.contexts.withdraw(new.digest);
         } else {
             self.unsaved.push(Fact::Context(new.clone()));
-            self.unsaved_contexts.on_taken(new, before);
         }
     }
 
-    /// For a file that has no number, and will get none.
+    /// For a file that has no number.
     pub fn discard_context(&mut self, digest: &Digest) {
         self.contexts.discard(digest);
         self.needs_rewrite = true;
@@ -340,6 +324,10 @@ impl Ledger {
 
     pub fn number_of(&self, digest: &Digest) -> Option<u32> {
         self.numbers.get(digest).copied()
+    }
+
+    pub fn record_of(&self, digest: &Digest) -> Option<&RecordedDeposit> {
+        self.record(self.number_of(digest)?)
     }
 
     pub fn running_hash(&self) -> [u8; 32] {
@@ -451,24 +439,6 @@ mod tests {
         let mut ledger = Ledger::from_facts(facts, true);
         assert_eq!((ledger.count(), &ledger.retired()[..]), (2, &[2][..]));
         assert!(ledger.take_unsaved().1, "the file must be written again");
-    }
-
-    #[test]
-    fn the_directory_gets_no_context_that_is_on_no_disk() {
-        let context = |counter| VersionedContext {
-            digest: [1; 32],
-            version: directory::ContextVersion { counter, author: 7 },
-            context: Default::default(),
-        };
-        let mut ledger = Ledger::from_facts(vec![Fact::Context(context(1))], true);
-        ledger.take_context(&context(3));
-        ledger.take_unsaved();
-        ledger.take_context(&context(5));
-        for saved in [1, 3, 5] {
-            assert_eq!(ledger.context_to_record(&[1; 32]), Some(&context(saved)));
-            ledger.note_saved();
-            ledger.take_unsaved();
-        }
     }
 
     #[test]

@@ -1,11 +1,9 @@
-//! What a ledger remembers about a [line](super::lines), beyond its records.
+//! What a ledger remembers beyond its records.
 //!
 //! A mark is kept among the withdrawn digests, as a digest that no file has. So it is saved and
 //! passed on as a withdrawal is, and together with it, even by nodes of 0.3.0. From level 16 the
 //! directory [keeps them too](super::bar_mirror). Ledgers have these bytes, so they must never
 //! change.
-
-use std::ops::RangeInclusive;
 
 use library::Digest;
 use spectra::ShortDigest;
@@ -17,17 +15,14 @@ const SUBJECT_ENDS: usize = 20;
 /// Each [`ShortDigest`] is one that a provenance may have in `replaces`.
 #[derive(Clone, Copy)]
 pub enum LineMark {
-    /// The run was withdrawn or retired, so no such replacement may be published any more.
+    /// The directory commits no replacement with this [link](super::chains) any more.
     Closed(ShortDigest),
-    /// The withdrawal has gone on to find none published. One that turns up later was lost by then.
+    /// And it has none. One that turns up later was lost by then.
     Ended(ShortDigest),
-    /// The lab has accepted that the file with this digest is to be such a replacement.
+    /// Release 0.4 has accepted that the file with this digest is to be such a replacement.
     Meant(Digest, ShortDigest),
-    /// That replacement has been published. It stands whatever becomes of its number, unless its
-    /// line has ended.
+    /// That release has seen it published.
     Published(Digest, ShortDigest),
-    /// The versions of its context count on from those of the deposit that it replaces.
-    Inherits(Digest, ShortDigest),
 }
 
 /// A mark of which the ledger can tell what it [says](super::ledger::Ledger::notes_on).
@@ -39,7 +34,7 @@ pub enum Topic {
     Displaced,
     /// Each time at which a curator has chosen to keep this deposit as its run's reading.
     Kept(Digest),
-    /// Those of such times that came before this replacement was sent.
+    /// Those of such times that came before this replacement was sent to release 0.4.
     Overrules(Digest),
     /// The versions of this deposit's context that a node has found to be lost.
     LostContext(Digest),
@@ -85,25 +80,16 @@ impl Topic {
 impl LineMark {
     pub fn digest(self) -> Digest {
         let (kind, subject, replaces) = match &self {
-            LineMark::Closed(replaces) => (0, &replaces[..], replaces),
+            LineMark::Closed(link) => return directory::closing_of(link),
             LineMark::Ended(replaces) => (24, &replaces[..], replaces),
             LineMark::Meant(digest, replaces) => (1, &digest[..], replaces),
             LineMark::Published(digest, replaces) => (2, &digest[..], replaces),
-            LineMark::Inherits(digest, replaces) => (16, &digest[..], replaces),
         };
         let mut hasher = blake3::Hasher::new();
         let mut mark = Digest::from(hasher.update(&[kind]).update(subject).finalize());
         mark[..TAG.len()].copy_from_slice(TAG);
         hasher.update(replaces).finalize_xof().fill(&mut mark[SUBJECT_ENDS..]);
         mark
-    }
-
-    /// The marks of this kind and this file, whatever they say that it replaces.
-    pub fn and_its_like(self) -> RangeInclusive<Digest> {
-        let (mut first, mut last) = (self.digest(), self.digest());
-        first[SUBJECT_ENDS..].fill(0);
-        last[SUBJECT_ENDS..].fill(u8::MAX);
-        first..=last
     }
 }
 

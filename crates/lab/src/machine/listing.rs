@@ -6,7 +6,6 @@ use directory::RecordedDeposit;
 use library::Digest;
 use spectra::shorten;
 
-use super::line_marks::LineMark;
 use super::{LabMachine, ListedContext, ListedDeposit, Refusal};
 
 const PAGE_ROWS: usize = 4096;
@@ -75,12 +74,11 @@ impl LabMachine {
 
     /// See [`api::Removals::tag`].
     pub fn removals_tag(&self) -> String {
-        let (ledger, lines) = (self.services.inventory.ledger(), self.services.inventory.lines());
+        let (ledger, chains) = (self.services.inventory.ledger(), self.services.inventory.chains());
         let retired = ledger.retired().iter().filter_map(|&it| Some(&ledger.record(it)?.digest));
         let removed = ledger.withdrawn_files().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
         let is_replaced = |old: &Digest| {
-            lines.replacements(*old).any(|it| it.reading.provenance.replaces == Some(shorten(old)))
-                && !ledger.has_mark(LineMark::Closed(shorten(old)))
+            chains.replacements(*old).next().is_some() && !chains.is_closed(shorten(old))
         };
         // A client may choose digests that begin alike.
         let words = removed.filter(|it| !is_replaced(it)).flat_map(|it| it.as_chunks().0);
@@ -95,7 +93,7 @@ impl LabMachine {
 
     /// See [`api::Removals::kept`].
     pub fn kept_so_far(&self) -> u32 {
-        self.services.inventory.lines().times_kept()
+        self.services.inventory.chains().times_kept()
     }
 
     /// The directory's era, and whether the lab's numbers were given anew, as of the latest read.

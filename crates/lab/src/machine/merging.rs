@@ -1,10 +1,12 @@
 //! Taking what a peer says into the ledger.
 //!
 //! Withdrawals, contexts and a departure are always taken, for they name no number. All else
-//! is taken only from a peer with the same history. A peer never makes a node drop anything.
+//! is taken only from a peer with the same history. A peer never makes a node drop anything. A
+//! replacement's publication and its predecessor's retirement are taken together, or not at all.
 
 use directory::RecordedDeposit;
 
+use super::chains::link_of;
 use super::inventory::Inventory;
 use super::ledger::absent_from;
 use super::sync_message::SyncMessage;
@@ -33,8 +35,16 @@ pub fn merge(
     takes_records: bool,
     turn: &mut Turn,
 ) -> MergeOutcome {
-    let agreement =
-        if takes_records { merge_records(inventory, theirs, turn) } else { LedgerAgreement::Lacks };
+    let has_withdrawals = theirs.withdrawn.is_some()
+        || theirs.summary.withdrawn_sum == inventory.ledger().withdrawn_sum();
+    // A revival would inherit the context of a deposit whose withdrawal this node has missed.
+    let is_early = |it: &RecordedDeposit| {
+        !has_withdrawals && link_of(it).is_some() && it.number > inventory.ledger().count()
+    };
+    let agreement = match takes_records && !theirs.records.iter().any(is_early) {
+        true => merge_records(inventory, theirs, turn),
+        false => LedgerAgreement::Lacks,
+    };
     let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
     for &digest in theirs.withdrawn.iter().flatten() {
         needs_read |= inventory.withdraw(digest);
@@ -44,16 +54,19 @@ pub fn merge(
             let through = it.through.min(theirs.summary.count);
             inventory.ledger_mut().note_agreement(it.era, &it.earlier, through);
         }
-        inventory.ledger_mut().note_published(theirs.summary.published.min(theirs.summary.count));
+        let published = theirs.summary.published.min(theirs.summary.count);
         let (own, retired) = (inventory.ledger().retired().clone(), &theirs.summary.retired);
-        // Without its withdrawal, a retired number would pass for the administrator's act.
-        let has_withdrawals = theirs.withdrawn.is_some()
-            || theirs.summary.withdrawn_sum == inventory.ledger().withdrawn_sum();
-        // Which of two orders is right, only the directory can say.
-        if retired.len() > own.len() && has_withdrawals {
+        // Without its withdrawal, a retired number would pass for the administrator's act. Which of
+        // two orders is right, only the directory can say.
+        if retired.len() > own.len()
+            && has_withdrawals
+            && !inventory.chains().leaves_a_gap(retired, published)
+        {
             inventory.set_retired(retired, turn);
         }
-        needs_read |= !absent_from(&own, retired).is_empty();
+        let whole = inventory.chains().without_doubles(published);
+        inventory.ledger_mut().note_published(whole);
+        needs_read |= whole < published || !absent_from(&own, retired).is_empty();
     }
     let ledger = inventory.ledger_mut();
     theirs.contexts.contexts.iter().for_each(|context| ledger.take_context(context));

@@ -14,11 +14,13 @@
 //!   two nodes, or of a lone one.
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
 //!   them, and only what was withdrawn or replaced is erased.
-//! - A run has one live deposit, and none once it is withdrawn.
+//! - A run has one searched deposit, and none once it is withdrawn.
 
 mod adopter;
 mod agreements;
 mod bar_mirror;
+mod chain_upkeep;
+mod chains;
 mod checked_readings;
 mod context_mirror;
 mod contexts;
@@ -33,14 +35,12 @@ mod grace;
 mod hints;
 mod index_check;
 mod indexer;
-mod inheritance;
 mod inventory;
 mod lease;
 mod ledger;
 mod ledger_copies;
-mod line_keeper;
 mod line_marks;
-mod lines;
+mod links;
 mod listing;
 mod loss_marks;
 mod loss_reporter;
@@ -63,11 +63,11 @@ mod services;
 mod set_aside;
 mod silent_peer;
 mod status;
+mod submission;
 mod sync_message;
 mod tip;
 mod turn;
 mod unnumbered;
-mod unsaved_contexts;
 mod upkeep;
 mod verdict;
 mod vouching;
@@ -78,7 +78,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 use net::DualClockInstant;
 use search::{Decisions, Lease, PolicyVersion};
-use spectra::ShortDigest;
+use spectra::{Provenance, ShortDigest};
 
 pub use self::agreements::Agreement;
 pub use self::contexts::{ListedContext, VersionedContext};
@@ -87,7 +87,6 @@ pub use self::dispute::name_of_side;
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
-use self::line_keeper::{awaits_read, holds_up_publishing};
 pub use self::listing::Listing;
 use self::loss_reporter::LossReporter;
 use self::peers::Peers;
@@ -100,13 +99,14 @@ use self::requests::{Requests, comparison};
 use self::rounds::Ticket;
 use self::services::Services;
 pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
+pub use self::submission::{GivenContext, LedgerState, Submission};
 pub use self::sync_message::SyncMessage;
 use self::tip::TipKeeper;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
 pub use self::verdict::{
-    Comparison, Doubt, Evidence, Objection, Sender, Standing, Suspect, ToCompare, Upload, Verdict,
-    judge_upload,
+    Comparison, Doubt, Evidence, Link, Objection, Sender, Standing, Suspect, ToCompare, Upload,
+    Verdict, judge_upload,
 };
 
 /// What a node finds when it starts.
@@ -114,6 +114,8 @@ pub use self::verdict::{
 pub struct Boot {
     /// How many other nodes the lab has.
     pub peers: usize,
+    /// The mesh's, as far as the node knows.
+    pub level: u16,
     /// A name that no other start of any node has. It signs the changes of policy.
     pub author: String,
     pub decisions: Decisions,
@@ -157,6 +159,7 @@ impl LabMachine {
             publisher: Default::default(),
             indexer: Default::default(),
             mirror: Default::default(),
+            level: boot.level,
         };
         boot.to_adopt.into_iter().for_each(|it| services.inventory.unnumbered.order_adoption(it));
         // The node's last run may have been putting back records that the directory had lost.
@@ -224,6 +227,14 @@ impl LabMachine {
                 inventory.note_file(digest, is_held, turn)
             }
             Event::Index(index) => upkeep.has_caught_up &= !inventory.note_index(index, turn),
+            Event::Contexts { all, is_confirmed } => {
+                // Until the lab is confirmed, the directory's may be those of another history.
+                for it in all {
+                    if is_confirmed || inventory.ledger().contexts().get(&it.digest).is_none() {
+                        inventory.ledger_mut().take_context(&it);
+                    }
+                }
+            }
             Event::Names(records) => {
                 records.into_iter().for_each(|record| inventory.ledger_mut().take_name(record));
             }
@@ -248,13 +259,13 @@ impl LabMachine {
                 outcome.unwrap_or_else(|error| reconciler.on_mirror_failed(error, turn));
             }
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
-            Event::Recorded { digest, era, number } => {
+            Event::Recorded { digest, context, era, number } => {
                 // An error may hide a success, even if no commit waits for it any more.
                 if number.is_err() {
                     reconciler.expect_late_commit(turn);
                 }
                 let commits = requests.commits().chain(&mut upkeep.adopter.commit);
-                commits.for_each(|commit| commit.on_recorded(&digest, era, &number));
+                commits.for_each(|commit| commit.on_recorded((&digest, &context), era, &number));
             }
             Event::Published(outcome) => {
                 publisher.on_published(outcome, inventory.ledger_mut(), reconciler, turn);
@@ -270,7 +281,8 @@ impl LabMachine {
                 );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
-            Event::PeerRelease { peer, is_030 } => peers.note_release(peer, is_030),
+            Event::PeerVersion { peer, version } => peers.note_version(peer, version),
+            Event::Level(level) => services.level = level,
             Event::PeerRevoked(peer) => peers.on_revoked(peer),
             Event::Hurried(peer, answer) => {
                 let round = peers.end_hurry(peer);
@@ -311,17 +323,18 @@ impl LabMachine {
     /// Each part comes after those that ask things of it.
     fn step(&mut self, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
-        upkeep.lines.step(services, turn);
+        upkeep.chains.step(services, turn);
         services.policy_marks.step(&services.policy, services.inventory.ledger_mut());
         let has_caught_up = services.has_caught_up();
         let Services { inventory, saver, peers, reconciler, .. } = services;
         reconciler.await_peers(has_caught_up, inventory, saver, peers, turn);
         giving_back::step(services, turn);
+        services.publisher.await_read(&services.reconciler, turn);
         upkeep.erase_and_adopt(services, turn);
         // One request may fill the gap in the ledger for which another waits.
         loop {
             let count = services.inventory.ledger().count();
-            upkeep.lines.step(services, turn);
+            upkeep.chains.step(services, turn);
             requests.step(upkeep.is_open(), services, turn);
             if count == services.inventory.ledger().count() {
                 break;
@@ -334,7 +347,7 @@ impl LabMachine {
             silent_peer.step(peers, reconciler, mirror, turn);
         }
         let standing = services.standing();
-        let has_inherited = inheritance::record_inherited(services);
+        let has_inherited = chain_upkeep::record_inherited(services);
         let Services {
             inventory,
             saver,
@@ -349,8 +362,7 @@ impl LabMachine {
         } = services;
         // Before anything is copied, so that no number is published without it.
         reconciler.note_agreement(inventory.ledger_mut());
-        let is_held_up =
-            holds_up_publishing(inventory, peers) || awaits_read(inventory, reconciler);
+        let is_held_up = inventory.chains().to_retire_again().next().is_some();
         let era = reconciler.era().filter(|_| has_inherited && !is_held_up);
         publisher.step(era, inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
@@ -391,25 +403,59 @@ impl LabMachine {
     }
 
     pub fn record_of(&self, digest: &Digest) -> Option<&RecordedDeposit> {
-        let ledger = self.services.inventory.ledger();
-        ledger.record(ledger.number_of(digest)?)
+        self.services.inventory.ledger().record_of(digest)
     }
 
-    /// The deposit that this recorded one replaces.
-    pub fn replaced_record(&self, digest: &Digest) -> Option<&RecordedDeposit> {
-        self.services.inventory.lines().predecessor(self.record_of(digest)?)
+    /// The deposit that a file with this digest and this provenance replaces.
+    pub fn replaced_by_upload(&self, new: Digest, of: Provenance) -> Option<&RecordedDeposit> {
+        self.services.inventory.chains().named_by(new, of.replaces?)
     }
 
-    /// Fails if another replacement is searched beside this one, and has replaced its deposit.
-    pub fn refuse_passed_over(&self, digest: Digest) -> Result<(), Refusal> {
-        self.services.inventory.lines().refuse_passed_over(digest)
-    }
-
-    /// The latest published deposit that names this one as replaced.
+    /// The latest published deposit that has replaced this one.
     pub fn replacement_of(&self, digest: Digest) -> Option<u32> {
-        let inventory = &self.services.inventory;
-        let numbers = inventory.lines().replacements(digest).map(|record| record.number);
-        numbers.filter(|&number| number <= inventory.ledger().published()).last()
+        let (ledger, chains) = (self.services.inventory.ledger(), self.services.inventory.chains());
+        let is_live = |it: &RecordedDeposit| chains::is_live(it, ledger);
+        let stays = ledger.record_of(&digest).is_some_and(is_live);
+        let all = chains.replacements(digest).filter(|it| !stays || is_live(it));
+        all.map(|it| it.number).filter(|&number| number <= ledger.published()).max()
+    }
+
+    /// What an upload [was judged against](Submission::judged_at), if it is judged now.
+    pub fn ledger_state(&self) -> LedgerState {
+        LedgerState::of(&self.services)
+    }
+
+    pub fn refuse_replacing(&self) -> Result<(), Refusal> {
+        self.services.refuse_replacing()
+    }
+
+    /// What the file `new` must have in `replaces` to replace `old`. A deposit that is gone needs the
+    /// link of its [revival](Self::revival_of). The sender has seen this [count](Self::kept_so_far).
+    pub fn link_to(
+        &self,
+        new: Digest,
+        old: Digest,
+        revival: Option<ShortDigest>,
+        seen_kept: Option<u32>,
+    ) -> Result<ShortDigest, Refusal> {
+        let chains = self.services.inventory.chains();
+        let link = revival.unwrap_or_else(|| chains.open_link(old));
+        chains.refuse_kept(old, seen_kept)?;
+        chains.admit(new, link, revival.is_some()).map(|()| link)
+    }
+
+    /// For a file without a number, whose upload perhaps `revives` a run.
+    pub fn link_of(&self, new: Digest, of: Provenance, revives: bool) -> Link {
+        let (chains, Some(link)) = (self.services.inventory.chains(), of.replaces) else {
+            return Link::None;
+        };
+        let is_open = |old: &&RecordedDeposit| {
+            link == chains.open_link(old.digest) && chains.admit(new, link, revives).is_ok()
+        };
+        chains
+            .named_by(new, link)
+            .filter(is_open)
+            .map_or(Link::Closed, |it| Link::OpenTo(it.number))
     }
 
     pub fn is_withdrawn(&self, digest: &Digest) -> bool {
@@ -420,19 +466,14 @@ impl LabMachine {
     /// have in `replaces` to bring its run back.
     pub fn revival_of(&self, number: u32) -> Option<(Digest, ShortDigest)> {
         let ledger = self.services.inventory.ledger();
-        let digest = ledger.record(number).filter(|it| !lines::is_live(it, ledger))?.digest;
-        Some((digest, lines::next_revival(&digest, ledger)?))
+        let digest = ledger.record(number).filter(|it| !chains::is_live(it, ledger))?.digest;
+        Some((digest, self.services.inventory.chains().open_link(digest)))
     }
 
     /// Nothing for a deposit that was withdrawn.
     pub fn context_of(&self, digest: &Digest) -> Option<&VersionedContext> {
         let ledger = self.services.inventory.ledger();
         ledger.contexts().get(digest).filter(|_| !ledger.is_withdrawn(digest))
-    }
-
-    /// The one that an [`Action::Record`] takes along.
-    pub fn context_to_record(&self, digest: &Digest) -> Option<&VersionedContext> {
-        self.services.inventory.ledger().context_to_record(digest)
     }
 
     pub fn has_lost_context(&self, digest: &Digest) -> bool {
@@ -450,9 +491,14 @@ impl LabMachine {
         self.services.peers.names().map(str::to_owned).collect()
     }
 
-    /// As of the latest [`Event::PeerRelease`].
-    pub fn is_peer_030(&self, peer: PeerId) -> Option<bool> {
-        self.services.peers.is_030(peer)
+    /// As of the latest [`Event::PeerVersion`].
+    pub fn peer_version(&self, peer: PeerId) -> Option<u16> {
+        self.services.peers.version(peer)
+    }
+
+    /// As of the latest [`Event::Level`].
+    pub fn level(&self) -> u16 {
+        self.services.level
     }
 
     /// Whether the node keeps a file that a peer offers.

@@ -67,8 +67,8 @@ struct Peer {
     revoked: Ticket,
     /// Its latest answer said that it has a loss to report.
     suspects_a_loss: bool,
-    /// Unknown until it has answered.
-    is_030: Option<bool>,
+    /// That of the latest link to it, once it has answered.
+    version: Option<u16>,
 }
 
 pub struct Peers {
@@ -202,16 +202,16 @@ impl Peers {
         self.all.iter().all(|peer| peer.settled >= ticket)
     }
 
-    pub fn note_release(&mut self, id: PeerId, is_030: bool) {
-        self.all[id].is_030 = Some(is_030);
+    pub fn note_version(&mut self, id: PeerId, version: u16) {
+        self.all[id].version = Some(version);
     }
 
-    pub fn is_030(&self, id: PeerId) -> Option<bool> {
-        self.all[id].is_030
+    pub fn version(&self, id: PeerId) -> Option<u16> {
+        self.all[id].version
     }
 
-    pub fn has_one_of_030(&self) -> bool {
-        self.all.iter().any(|peer| peer.is_030 == Some(true))
+    pub fn has_one_of_earlier_release(&self) -> bool {
+        self.all.iter().any(|peer| peer.version.is_some_and(|it| it < net::Level::THIRD))
     }
 
     /// A node that `has_caught_up` does not wait for one that has fallen silent since it said so.

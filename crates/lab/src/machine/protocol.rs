@@ -1,18 +1,19 @@
 //! What goes into the machine, and what comes out of it.
 
-use context::{DepositContext, Field};
+use context::DepositContext;
 use directory::{
-    ContextVersion, DepositPage, DirectoryError, Era, Losses, NewDeposit, RecordBasis,
-    RecordedDeposit, Restoration, RetirementNotice, Settlement, Sighting,
+    CommitCondition, ContextVersion, DepositPage, DirectoryError, Era, Losses, NewDeposit,
+    RecordBasis, RecordedDeposit, Restoration, RetirementNotice, Settlement, Sighting,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
 use serde::{Deserialize, Serialize};
-use spectra::{History, Provenance, ShortDigest};
+use spectra::{History, Provenance};
 
 use super::contexts::VersionedContext;
 use super::ledger::Fact;
 use super::refusal::Refusal;
+use super::submission::Submission;
 use super::sync_message::SyncMessage;
 
 /// The driver's name for a request. Each gets exactly one [`Action::Reply`].
@@ -27,14 +28,11 @@ pub type PeerId = usize;
 pub enum Request {
     /// Would the node take a deposit now? It is asked before any of the file is read.
     Admit,
-    /// Saves that the file with this digest is meant to replace a deposit, so that the lab can finish
-    /// that alone. With what its provenance has in `replaces`, and the [count of kept
-    /// deposits](api::Removals::kept) that its sender had seen, if that is known.
-    MeanToReplace(Digest, ShortDigest, Option<u32>),
     /// Confirms that no replacement which was sent before may withdraw this deposit.
     Keep(Digest),
-    /// Saves a deposit whose file is durable in this node's log.
-    Deposit(NewDeposit),
+    Deposit(Submission),
+    /// Erases this node's copy of an upload that has no number, unless it still gets one.
+    Discard(Digest),
     /// Numbers the files that are set aside at this node.
     Adopt,
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
@@ -63,11 +61,8 @@ pub enum Request {
 /// What is given a context.
 #[derive(Clone, Debug)]
 pub enum ContextOf {
-    /// A file that is being deposited. If it has a number and a context already, it keeps that.
+    /// A deposit that has just been sent. If it has a context already, it keeps that.
     Upload(Digest),
-    /// Likewise. If it is given none, it takes that of the `old` deposit, less the `emptied` fields.
-    /// Its provenance has `name` in `replaces`.
-    Replacement { new: Digest, old: Digest, name: ShortDigest, emptied: Vec<Field> },
     /// With the [version](super::ListedContext::version) that the curator has seen, if that was said.
     Deposit(DepositName, Option<String>),
 }
@@ -130,16 +125,23 @@ pub enum Event {
         digest: Digest,
         is_held: bool,
     },
-    /// A link to the peer has shown whether it runs 0.3.0, which obeys no mark of a line.
-    PeerRelease {
+    /// The wire version of the latest link to the peer.
+    PeerVersion {
         peer: PeerId,
-        is_030: bool,
+        version: u16,
     },
+    /// The mesh has reached this level.
+    Level(u16),
     /// Searches now get an index with these contents.
     Index(IndexContents),
 
     /// The withdrawn digests that the directory has in this era.
     Bars(Option<Era>, Vec<Digest>),
+    /// Those that the records of a read carry, as far as the node's keys open them.
+    Contexts {
+        all: Vec<VersionedContext>,
+        is_confirmed: bool,
+    },
     /// Records that have been given new names.
     Names(Vec<RecordedDeposit>),
 
@@ -153,6 +155,8 @@ pub enum Event {
     ContextsRecorded(Result<Vec<RecordedDeposit>, DirectoryError>),
     Recorded {
         digest: Digest,
+        /// The one that was sent with it.
+        context: Option<VersionedContext>,
         era: Era,
         number: Result<u32, DirectoryError>,
     },
@@ -201,7 +205,8 @@ pub enum Action {
     ///
     /// If it `notes_start`, it first has the directory refuse what the node's former self may still
     /// have on its way. Or a deposit could be recorded later, whose file this disk lacks.
-    /// If it `reads_marks`, it succeeds only after an [`Event::Bars`] and an [`Event::Losses`].
+    /// If it `reads_marks`, it succeeds only after an [`Event::Bars`] and an [`Event::Losses`]. Any
+    /// [`Event::Contexts`] comes first too.
     Read { after: u32, notes_start: bool, reads_marks: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },
@@ -216,11 +221,11 @@ pub enum Action {
     RecordLosses(Option<Era>, Vec<Sighting>),
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
-    /// The record takes the deposit's context along, so that every node which counts the deposit
-    /// knows that it has one. Ends in [`Event::Recorded`].
-    Record(Era, NewDeposit, RecordBasis),
-    /// Lets gateways count the deposits up to this one. Ends in [`Event::Published`].
-    Publish(Era, u32),
+    /// Ends in [`Event::Recorded`].
+    Record(Era, NewDeposit, RecordTerms),
+    /// Lets gateways count the deposits up to this one, and withdraws these in the same step. Ends in
+    /// [`Event::Published`].
+    Publish(Era, u32, Vec<u32>),
     /// Ends in [`Event::Compared`] or [`Event::PeerRevoked`].
     Compare(PeerId, SyncMessage),
     /// A second comparison beside a late one, for searches alone. It ends in [`Event::Hurried`].
@@ -248,6 +253,15 @@ pub enum Action {
     Discard(Vec<Digest>),
     /// Ends in [`Event::Erased`].
     Erase(LogOrIndex, Vec<Digest>),
+}
+
+/// What goes to the directory with a new deposit.
+#[derive(Clone, Debug)]
+pub struct RecordTerms {
+    pub basis: RecordBasis,
+    pub condition: Option<CommitCondition>,
+    /// It is sealed into the record, so every node that has the record has the context.
+    pub context: Option<VersionedContext>,
 }
 
 /// What the lab is [known to have confirmed](super::tip). Files hold this type.

@@ -4,9 +4,10 @@
 //! it. The node first waits for the [copies](super::ledger_copies) of its ledger. So a number that
 //! an answer has counted keeps its content through a restore, with or without a receipt.
 //!
-//! It also waits while it is indexing the new deposits, since gateways ask for them at once.
+//! It also waits while it is indexing the new deposits, since gateways ask for them at once. The same
+//! step withdraws the deposits that they [replace](super::chains).
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use directory::{DirectoryError, Era};
 
@@ -22,6 +23,9 @@ use super::rounds::{Rounds, Ticket};
 use super::saver::LedgerSaver;
 use super::turn::{RETRY, Turn};
 
+/// Outlasts a change of the directory's leader.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -32,7 +36,10 @@ enum Stage {
         era: Era,
         count: u32,
         truncations: u64,
+        withdraws: bool,
     },
+    /// Only the directory knows the places of the new retirements among the others.
+    Reading(Ticket, Instant),
 }
 
 #[derive(Default)]
@@ -59,6 +66,15 @@ impl Publisher {
         matches!(self.stage, Stage::Indexing(_))
     }
 
+    pub fn await_read(&mut self, reconciler: &DirectoryReconciler, turn: &mut Turn) {
+        let Stage::Reading(ticket, deadline) = self.stage else { return };
+        match reconciler.outcome(ticket, deadline, turn) {
+            None => {}
+            Some(Ok(())) => self.succeed(),
+            Some(Err(error)) => self.fail(Refusal::Directory(error), turn),
+        }
+    }
+
     /// `era` is the one in which the directory has all of the ledger's records, if that is known.
     pub fn step(
         &mut self,
@@ -70,7 +86,7 @@ impl Publisher {
         turn: &mut Turn,
     ) {
         let ledger = inventory.ledger();
-        if matches!(self.stage, Stage::Idle) && era.is_some() && self.is_due(ledger, turn) {
+        if matches!(self.stage, Stage::Idle) && era.is_some() && self.is_due(inventory, turn) {
             self.attempts.begin();
             self.stage =
                 Stage::Copying(LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn));
@@ -83,16 +99,20 @@ impl Publisher {
             (Some(Ok(())), Some(_)) if is_indexing => self.stage = Stage::Indexing(copies),
             (Some(Ok(())), Some(era)) => {
                 let (count, truncations) = (copies.count, ledger.truncations());
-                self.stage = Stage::Publishing { era, count, truncations };
-                turn.act(Action::Publish(era, count));
+                let withdrawn = inventory.chains().withdrawn_by(count);
+                let withdraws = !withdrawn.is_empty();
+                self.stage = Stage::Publishing { era, count, truncations, withdraws };
+                turn.act(Action::Publish(era, count, withdrawn));
             }
             (Some(Err(refusal)), _) => self.fail(refusal, turn),
             _ => self.stage = Stage::Copying(copies),
         }
     }
 
-    fn is_due(&self, ledger: &Ledger, turn: &mut Turn) -> bool {
-        ledger.published() < ledger.count()
+    /// An earlier release may have published a replacement, and withdrawn nothing.
+    fn is_due(&self, inventory: &Inventory, turn: &mut Turn) -> bool {
+        let (ledger, count) = (inventory.ledger(), inventory.ledger().count());
+        (ledger.published() < count || !inventory.chains().withdrawn_by(count).is_empty())
             && !ledger.has_left()
             && (self.attempts.is_awaited()
                 || self.failure.as_ref().is_none_or(|(_, retry_at)| turn.has_reached(*retry_at)))
@@ -105,16 +125,20 @@ impl Publisher {
         reconciler: &mut DirectoryReconciler,
         turn: &mut Turn,
     ) {
-        let Stage::Publishing { era, count, truncations } = std::mem::take(&mut self.stage) else {
+        let Stage::Publishing { era, count, truncations, withdraws } =
+            std::mem::take(&mut self.stage)
+        else {
             unreachable!("only a publication that began can end")
         };
         match outcome {
             // The reply may be older than a backup that has been restored since.
             Ok(()) if reconciler.era() != Some(era) || ledger.truncations() != truncations => {}
+            Ok(()) if withdraws => {
+                self.stage = Stage::Reading(reconciler.ticket(), turn.after(READ_TIMEOUT));
+            }
             Ok(()) => {
                 ledger.note_published(count);
-                self.attempts.end(true);
-                self.failure = None;
+                self.succeed();
             }
             Err(DirectoryError::NewEra | DirectoryError::NotAMember) => reconciler.end_era(era),
             Err(error) => {
@@ -122,6 +146,11 @@ impl Publisher {
                 self.fail(Refusal::Directory(error), turn);
             }
         }
+    }
+
+    fn succeed(&mut self) {
+        self.attempts.end(true);
+        (self.stage, self.failure) = (Stage::Idle, None);
     }
 
     fn fail(&mut self, refusal: Refusal, turn: &mut Turn) {

@@ -8,8 +8,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 use spectra::shorten;
 
-use super::lines::{is_live, successor};
-use super::requests::commit::refuse_removed;
+use super::chains::{is_live, refuse_removed, successor};
 use super::{LabMachine, Refusal};
 
 pub struct Recognised {
@@ -23,8 +22,6 @@ pub struct Recognised {
     pub replaced: Option<u32>,
     /// The number of the deposit that is searched in its place.
     pub replaced_by: Option<u32>,
-    /// The deposit that is searched because this one lost a race to replace the same reading.
-    pub winner: Option<RecordedDeposit>,
     /// Why that deposit cannot be saved.
     pub removal: Option<Refusal>,
     /// No node of the lab has its file.
@@ -66,9 +63,11 @@ impl LabMachine {
             is_known: known.is_some(),
             is_in_doubt: !inventory.holds(&digest)
                 && !self.services.reconciler.allows_copy(&digest, ledger),
-            replaced: self.replaced_record(&digest).map(|old| old.number),
-            replaced_by: inventory.lines().searched_instead_of(digest).map(|it| it.number).max(),
-            winner: record.as_ref().and_then(|it| inventory.lines().winner_over(it)).cloned(),
+            replaced: record
+                .as_ref()
+                .and_then(|it| inventory.chains().predecessor(it))
+                .map(|it| it.number),
+            replaced_by: inventory.chains().searched_instead_of(digest).map(|it| it.number).max(),
             removal: refuse_removed(&digest, ledger).err(),
             is_lost: record.as_ref().is_some_and(|it| inventory.lost().contains(&it.number)),
             is_unseen: false,

@@ -41,22 +41,23 @@ pub enum Refusal {
     )]
     KeptSince(u32),
     #[error(
-        "the deposit that these files were to replace was sent again meanwhile, and deposit {rival} \
-         has replaced it since. These files are deposit {own}, so both readings are searched. \
-         Withdraw the one that you do not want"
+        "these files were sent to replace a deposit that has since been withdrawn, replaced or sent \
+         again, so nothing was deposited; `spectramesh lab deposits` shows what the lab has now"
     )]
-    PassedOver { own: u32, rival: u32 },
+    ChainClosed,
     #[error(
-        "these files were sent to replace a deposit that has since been withdrawn or replaced, so \
-         nothing was deposited; `spectramesh lab deposits` shows what the lab has now"
+        "nothing was replaced, since that needs level 17; ask the mesh's administrator to run \
+         `spectramesh admin raise-level`"
     )]
-    LineClosed,
+    LevelTooLow,
     #[error(
-        "these files were sent to replace a deposit that has since been withdrawn, so they are not \
-         searched. Withdraw that deposit again, which erases them. After that, --replace=NUMBER can \
-         bring the run back"
+        "nothing was replaced, since another of the lab's nodes runs release 0.4; upgrade it first"
     )]
-    Withheld,
+    PeerTooOld,
+    #[error("another reading of these files is being deposited, or was just now; try again")]
+    EarlierUpload,
+    #[error("{}", DirectoryError::Outdated)]
+    Outdated,
     #[error("the lab has no deposit {0}; `spectramesh lab deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(
@@ -131,8 +132,6 @@ pub enum Refusal {
     ContextUncopied,
     #[error("the node cannot write the context to its disk; make room there, and try again")]
     ContextUnsaved,
-    #[error("the node cannot note the upload on its disk; make room there, and try again")]
-    MarkUnsaved,
     #[error(
         "the directory has not recorded the context in time; it may still take effect, and it is \
          safe to try again"

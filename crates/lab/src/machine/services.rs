@@ -11,6 +11,7 @@ use super::peers::Peers;
 use super::policy::PolicyKeeper;
 use super::policy_marks::PolicyMarks;
 use super::publisher::Publisher;
+use super::refusal::Refusal;
 use super::saver::LedgerSaver;
 use super::silent_peer::SilentPeer;
 use super::sync_message::LedgerTrust;
@@ -31,6 +32,8 @@ pub struct Services {
     pub publisher: Publisher,
     pub indexer: Indexer,
     pub mirror: ContextMirror,
+    /// The highest that the mesh is known to have reached.
+    pub level: u16,
 }
 
 impl Services {
@@ -39,6 +42,20 @@ impl Services {
         self.reconciler.is_reconciled()
             && self.mirror.has_read()
             && self.loss_reporter.has_checked_contexts()
+    }
+
+    /// Whether the directory takes a deposit on a condition.
+    pub fn has_commits(&self) -> bool {
+        self.level >= net::Level::THIRD
+    }
+
+    /// A node of an earlier release could publish a replacement beside what it replaces.
+    pub fn refuse_replacing(&self) -> Result<(), Refusal> {
+        match (self.has_commits(), self.peers.has_one_of_earlier_release()) {
+            (false, _) => Err(Refusal::LevelTooLow),
+            (true, true) => Err(Refusal::PeerTooOld),
+            (true, false) => Ok(()),
+        }
     }
 
     pub fn standing(&self) -> LedgerTrust {

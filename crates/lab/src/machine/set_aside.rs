@@ -1,5 +1,6 @@
 //! Looks after the files that are [set aside](super::unnumbered). One whose number a ledger has
-//! given up may have a receipt, and is adopted. One of a withdrawn run is erased.
+//! given up may have a receipt, and is adopted. One of a withdrawn run is erased, and so is one
+//! that another upload has taken the place of.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -7,10 +8,10 @@ use std::time::Instant;
 use library::Digest;
 use spectra::Provenance;
 
+use super::chain_upkeep::ChainUpkeep;
 use super::discarder::Discarder;
 use super::inventory::Inventory;
 use super::line_marks::{Topic, note_of};
-use super::lines::Fate;
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::services::Services;
 use super::turn::{RETRY, Turn};
@@ -27,7 +28,7 @@ pub struct SetAsideReview {
 }
 
 impl SetAsideReview {
-    pub fn step(&mut self, services: &mut Services, turn: &mut Turn) {
+    pub fn step(&mut self, links: &mut ChainUpkeep, services: &mut Services, turn: &mut Turn) {
         if self.is_describing || !self.discarder.step(services, turn) {
             return;
         }
@@ -43,16 +44,20 @@ impl SetAsideReview {
         let unknown = Vec::from_iter(unknown.copied());
         self.reviewed = Some(now).filter(|_| unknown.is_empty());
         for (&digest, &provenance) in &self.readings {
-            let fate = inventory.lines().fate(digest, provenance.replaces);
+            let (chains, link) = (inventory.chains(), provenance.replaces);
+            let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
+            let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
             let is_displaced = inventory.ledger().has_note(Topic::Displaced, note_of(&digest));
-            if fate == Fate::Numbered && is_displaced {
+            if is_displaced && link.is_none_or(|it| chains.admit(digest, it, true).is_ok()) {
                 inventory.unnumbered.order_adoption(digest);
                 turn.wake_at = Some(turn.now.monotonic);
-            } else if fate == Fate::Discarded
-                || !has_loss && is_of_withdrawn_file(provenance, inventory)
+            } else if is_obsolete
+                || !has_loss && (is_unwanted || is_of_withdrawn_file(provenance, inventory))
             {
                 self.discarder.add(digest);
                 self.reviewed = None;
+            } else if let Some(link) = link.filter(|&it| chains.is_closed(it)) {
+                links.end_later(link);
             }
         }
         if self.discarder.step(services, turn) && !unknown.is_empty() {
@@ -84,6 +89,6 @@ fn is_of_withdrawn_file(own: Provenance, inventory: &Inventory) -> bool {
         && retired.any(|it| {
             (own.has_origin_of(&it.reading.provenance) || own.was_converted_from(&it.digest))
                 && ledger.is_withdrawn(&it.digest)
-                && inventory.lines().searched_instead_of(it.digest).next().is_none()
+                && inventory.chains().searched_instead_of(it.digest).next().is_none()
         })
 }

@@ -24,7 +24,9 @@ pub struct Unnumbered {
     set_aside: BTreeSet<Digest>,
     /// The [adopter](super::adopter) numbers these.
     to_adopt: BTreeSet<Digest>,
-    /// Counts the files that have been set aside.
+    /// Those of the set aside whose digests another upload needs.
+    to_erase: BTreeSet<Digest>,
+    /// Counts the files that have been set aside, and the orders to erase one.
     pub arrivals: u64,
     /// Why adopting has last failed, and how often it has.
     pub failure: Option<(Refusal, u64)>,
@@ -68,6 +70,7 @@ impl Unnumbered {
 
     /// Says whether it was there.
     pub fn remove(&mut self, digest: &Digest) -> bool {
+        self.to_erase.remove(digest);
         self.awaited.remove(digest).is_some()
             || self.set_aside.remove(digest)
             || self.to_adopt.remove(digest)
@@ -76,12 +79,24 @@ impl Unnumbered {
     /// A request is at work on this file.
     pub fn await_request(&mut self, digest: Digest, turn: &Turn) {
         if self.set_aside.remove(&digest) || self.awaited.contains_key(&digest) {
+            self.to_erase.remove(&digest);
             self.awaited.insert(digest, turn.after(LATE_COMMITS_END));
         }
     }
 
     pub fn order_adoption(&mut self, digest: Digest) {
         self.to_adopt.extend(self.set_aside.take(&digest));
+    }
+
+    pub fn order_erasure(&mut self, digest: Digest, turn: &mut Turn) {
+        if self.set_aside.contains(&digest) && self.to_erase.insert(digest) {
+            self.arrivals += 1;
+            turn.wake_at = Some(turn.now.monotonic);
+        }
+    }
+
+    pub fn is_to_be_erased(&self, digest: &Digest) -> bool {
+        self.to_erase.contains(digest)
     }
 
     /// No request will number this file.

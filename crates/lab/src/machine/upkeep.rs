@@ -7,12 +7,12 @@ use directory::RetirementNotice;
 use search::{CatchUpHint, EraId};
 
 use super::adopter::Adopter;
+use super::chain_upkeep::ChainUpkeep;
 use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::{HintedRetirements, NoticedRetirements};
 use super::index_check::IndexCheck;
 use super::inventory::Inventory;
-use super::line_keeper::LineKeeper;
 use super::protocol::LogOrIndex;
 use super::refill::{Refill, lacking};
 use super::requests::policy_change::PolicyCatchUp;
@@ -28,7 +28,7 @@ const SMALL_INDEX: u64 = 50_000;
 pub struct Upkeep {
     pub adopter: Adopter,
     pub set_aside: SetAsideReview,
-    pub lines: LineKeeper,
+    pub chains: ChainUpkeep,
     pub refill: Refill,
     pub index_check: IndexCheck,
     /// By [`LogOrIndex`].
@@ -61,7 +61,7 @@ impl Upkeep {
             set_aside: SetAsideReview::default(),
             has_ledger: services.inventory.ledger().has_joined(),
             first_save: None,
-            lines: LineKeeper::default(),
+            chains: ChainUpkeep::default(),
             refill: Refill::default(),
             index_check: IndexCheck::default(),
             erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
@@ -144,7 +144,7 @@ impl Upkeep {
             && !(is_about_to_erase || log.is_busy() || is_small && index.is_busy());
         if self.is_ready(services) && !services.inventory.ledger().has_left() {
             self.adopter.step(services, turn);
-            self.set_aside.step(services, turn);
+            self.set_aside.step(&mut self.chains, services, turn);
         }
     }
 
@@ -236,8 +236,8 @@ impl Upkeep {
             unsettled: inventory.unnumbered.unsettled_count(),
             set_aside: inventory.unnumbered.set_aside().len(),
             lost: inventory.lost().iter().copied().collect(),
-            half_replaced: inventory.lines().left_in_doubt(),
-            rivals: inventory.lines().searched_rivals(),
+            half_replaced: inventory.chains().left_in_doubt(),
+            rivals: inventory.chains().searched_rivals(),
             has_left: inventory.ledger().has_left(),
             cannot_catch_up: self.cannot_catch_up(services).cloned(),
             cannot_erase: self.cannot_erase(services),

@@ -5,7 +5,7 @@ use directory::{
 };
 use net::DualClockInstant;
 use spectra::LabId;
-use spectramesh_lab::machine::{Action, Boot, Event, LabMachine, Request, RequestId};
+use spectramesh_lab::machine::{Action, Boot, Event, LabMachine, Request, RequestId, Submission};
 
 const LAB: LabId = LabId(0);
 
@@ -33,7 +33,7 @@ fn run(
                     events.push(Event::Read(directory.ledger(LAB, after)));
                 }
                 Action::SaveLedger { .. } => events.push(Event::LedgerSaved(Ok(()))),
-                Action::Record(_, deposit, basis) => held.push((basis, deposit)),
+                Action::Record(_, deposit, terms) => held.push((terms.basis, deposit)),
                 _ => {}
             }
         }
@@ -56,7 +56,7 @@ fn held_request(node: &mut LabMachine, directory: &mut State) -> LabChange {
     let (digest, name, bins) = ([1; 32], Default::default(), Default::default());
     let deposit = NewDeposit { digest, name, reading: Reading::of(1), bins };
     run(node, Event::File { digest, is_held: true }, directory);
-    let request = Event::Request(RequestId(1), Request::Deposit(deposit));
+    let request = Event::Request(RequestId(1), Request::Deposit(Submission::of(deposit)));
     let (basis, deposit) = run(node, request, directory).remove(0);
     LabChange::RecordSince(basis, deposit)
 }
@@ -79,8 +79,11 @@ fn a_running_node_asks_again_after_another_has_started() {
     let first = held_request(&mut node, &mut directory);
     change(&mut directory, LabChange::Start).unwrap();
     let (era, number) = (directory.cursor().era, change(&mut directory, first));
-    let mut asked =
-        run(&mut node, Event::Recorded { digest: [1; 32], era, number }, &mut directory);
+    let mut asked = run(
+        &mut node,
+        Event::Recorded { digest: [1; 32], context: None, era, number },
+        &mut directory,
+    );
     // A list need not wait for the pause between two reads.
     asked.extend(run(&mut node, Event::Request(RequestId(2), Request::CatchUp), &mut directory));
     let (basis, deposit) = asked.remove(0);

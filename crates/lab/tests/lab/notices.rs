@@ -110,10 +110,10 @@ fn a_hint_is_never_insisted_on_and_cannot_hide_a_notice() {
 fn a_node_that_cannot_place_a_notice_retires_nothing_and_does_not_vouch() {
     let of_other_files = RetirementNotice { files: [1; 32], ..notice(ERA + 1, 0, &[7]) };
     for unclear in [of_other_files, notice(ERA, 0, &[DEPOSITS + 1]), notice(ERA, 2, &[7])] {
-        let mut node = Node::with_retired(&[4]);
+        let mut node = Node::with_retired(&[]);
         node.handle(Event::Notice(unclear));
-        assert_eq!((node.insists_on(), &node.machine.status().retired[..]), (None, &[4][..]));
-        node.read(DEPOSITS, &[4]);
+        assert_eq!((node.insists_on(), &node.machine.status().retired[..]), (None, &[][..]));
+        node.read(DEPOSITS, &[]);
         assert!(node.insists_on().is_some(), "the directory has been heard");
     }
 }

@@ -49,7 +49,12 @@ fn order_of_recording(is_confirmed: bool) -> Vec<Digest> {
                 }
                 Action::Record(era, NewDeposit { digest, .. }, _) => {
                     recorded.push(digest);
-                    events.push(Event::Recorded { digest, era, number: Ok(recorded.len() as u32) });
+                    events.push(Event::Recorded {
+                        digest,
+                        context: None,
+                        era,
+                        number: Ok(recorded.len() as u32),
+                    });
                 }
                 _ => {}
             }

@@ -46,7 +46,12 @@ fn settle(peer_starts: Duration) -> (LabMachine, Vec<Digest>) {
                     }
                     Action::Record(era, NewDeposit { digest, .. }, _) => {
                         recorded.push(digest);
-                        Event::Recorded { digest, era, number: Ok(recorded.len() as u32) }
+                        Event::Recorded {
+                            digest,
+                            context: None,
+                            era,
+                            number: Ok(recorded.len() as u32),
+                        }
                     }
                     _ => return None,
                 })

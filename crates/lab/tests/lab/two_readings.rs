@@ -30,7 +30,7 @@ fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
     let mut due = Vec::new();
     for step in 0..40 {
         now.monotonic += Duration::from_millis(100);
-        let request = deposit.take_if(|_| step == 10).map(Request::Deposit);
+        let request = deposit.take_if(|_| step == 10).map(Submission::of).map(Request::Deposit);
         due.extend(request.map(|request| Event::Request(RequestId(1), request)));
         let events = std::mem::replace(&mut due, vec![Event::Timer]);
         for action in events.into_iter().flat_map(|event| machine.handle(event, now)) {
@@ -51,7 +51,7 @@ fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
                     kept: Some(read_by(OTHER).reading.provenance),
                 }),
                 Action::Record(era, ..) => {
-                    Some(Event::Recorded { digest: FILE, era, number: Ok(1) })
+                    Some(Event::Recorded { digest: FILE, context: None, era, number: Ok(1) })
                 }
                 _ => None,
             });

@@ -46,12 +46,10 @@ pub struct Promises {
     pub is_blocked: bool,
 
     pub asked_to_withdraw: BTreeSet<Digest>,
-    /// Replacements that have no receipt, and so may lose to a rival or to a retirement.
+    /// Replacements that have no receipt, of a run whose replacements may have been called off.
     pub contested: BTreeSet<Digest>,
     /// Those that have got one. They are contested again if every record of it is lost.
     pub winners: BTreeSet<Digest>,
-    /// The nodes that have been given an old, empty or damaged ledger.
-    pub lost_ledgers: BTreeSet<NodeId>,
     pub asked_to_retire: BTreeSet<Digest>,
     pub was_asked_to_leave: bool,
     unblockings_under_way: u32,
@@ -277,7 +275,7 @@ impl World {
             answer.missing
         );
         for (ordinal, member) in &covered {
-            self.check_covered_lines(member);
+            self.check_covered_chains(member);
             let blocked_at = self.promises[member.id.0 as usize].blocked_everywhere_at;
             let is_blocked =
                 sent.researcher == ADA && blocked_at.is_some_and(|time| time <= sent.at);

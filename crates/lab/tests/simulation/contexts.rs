@@ -39,25 +39,39 @@ pub struct Begun {
     pub context: DepositContext,
     file: (usize, Digest),
     place: usize,
-    /// The changes that it must outrank, if the deposit had its receipt.
-    ended: Option<Vec<usize>>,
+    /// The changes that it must outrank.
+    ended: Vec<usize>,
 }
 
 #[derive(Default)]
 pub struct ContextModel {
     /// Otherwise a seed gives the schedule of labs that have no contexts.
     pub is_planned: bool,
-    pub may_inherit: bool,
     /// How many new keys each node has got.
     pub keys: BTreeMap<NodeId, u8>,
     /// By lab and file. The first stands for no context at all.
     changes: BTreeMap<(usize, Digest), Vec<Change>>,
     lost: BTreeSet<(usize, Digest)>,
+    /// By lab: each file with the one that it was sent to replace.
+    replacements: Vec<(usize, Digest, Digest)>,
 }
 
 impl ContextModel {
     pub fn changes_mut(&mut self, lab: usize, digest: Digest) -> &mut Vec<Change> {
         self.changes.entry((lab, digest)).or_insert(vec![Change::default()])
+    }
+
+    pub fn note_upload(&mut self, lab: usize, new: Digest, old: Option<Digest>) {
+        self.changes_mut(lab, new);
+        self.replacements.extend(old.map(|old| (lab, new, old)));
+    }
+
+    /// A file that is adopted has no context of its own, so a replacement inherits.
+    pub fn note_adoption(&mut self, lab: usize, file: Digest) {
+        let replaced = self.replacements.iter().filter(|it| (it.0, it.1) == (lab, file));
+        let inherited = |old| Change { inherits: Some((old, Vec::new())), ..Change::default() };
+        let all = Vec::from_iter(replaced.map(|it| inherited(it.2)));
+        self.changes_mut(lab, file).extend(all);
     }
 
     pub fn change_mut(&mut self, begun: &Begun) -> &mut Change {
@@ -96,7 +110,7 @@ impl World {
         (self.nodes[id].disk.name_keys, self.nodes[id].name_keys) = (keys.clone(), keys);
     }
 
-    fn opened(&self, node: NodeId, record: &RecordedDeposit) -> Option<VersionedContext> {
+    pub fn opened(&self, node: NodeId, record: &RecordedDeposit) -> Option<VersionedContext> {
         let (version, text) = record.name.parts().1?;
         let text = str::from_utf8(text).unwrap();
         let text = self.name_keys(node).iter().find_map(|key| text.strip_prefix(key))?;
@@ -118,7 +132,7 @@ impl World {
         let receipts = self.promises[self.nodes[node].lab].receipts.iter().take(3);
         if let Some(&(number, digest, _)) = receipts.choose(&mut self.random) {
             let name = DepositName { number, digest: Some(digest) };
-            self.set_context(node, digest, ContextOf::Deposit(name, None), |_| ());
+            self.set_context(node, digest, ContextOf::Deposit(name, None));
         }
     }
 
@@ -198,40 +212,47 @@ impl World {
                         false => "contexts given again",
                     },
                 );
-                self.at_node(node, move |world, node| {
-                    world.set_context(node, digest, subject, |_| ())
-                });
+                self.at_node(node, move |world, node| world.set_context(node, digest, subject));
             }
         }
     }
 
-    /// An upload does this before its file is kept, and again before its receipt.
-    pub fn give_context(
+    /// Half of the uploads that `inherit` from a deposit are given no context of their own.
+    pub fn submit(
         &mut self,
         node: NodeId,
-        digest: Digest,
-        then: impl FnOnce(&mut World) + 'static,
+        mut submission: Submission,
+        inherits: Option<Digest>,
+        then: impl FnOnce(&mut World, Outcome) + 'static,
     ) {
-        match self.contexts.is_planned {
-            true => self.set_context(node, digest, ContextOf::Upload(digest), then),
-            false => then(self),
+        let (lab, digest) = (self.nodes[node].lab, submission.deposit.digest);
+        let is_given = self.contexts.is_planned && (inherits.is_none() || self.random.random());
+        if let Some(old) = inherits.filter(|_| self.contexts.is_planned) {
+            let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
+            let inherited = Change { inherits: Some((old, overruled)), ..Change::default() };
+            self.contexts.changes_mut(lab, digest).push(inherited);
         }
+        let begun = is_given.then(|| self.begin_change(node, digest));
+        let context = begun.as_ref().map(|it| it.context.clone()).unwrap_or_default();
+        submission.context = Some(GivenContext { context, ..Default::default() });
+        self.request(node, Request::Deposit(submission), move |world, outcome| {
+            let machine = &world.nodes[node].running.as_ref().unwrap().machine;
+            let kept = machine.context_of(&digest).map(|it| it.context.clone());
+            match (begun, kept.filter(|_| outcome.is_ok())) {
+                (Some(begun), kept) => world.end_change(begun, kept.as_ref()),
+                (None, Some(_)) => world.count("contexts inherited"),
+                (None, None) => {}
+            }
+            then(world, outcome);
+        });
     }
 
-    pub fn set_context(
-        &mut self,
-        node: NodeId,
-        digest: Digest,
-        subject: ContextOf,
-        then: impl FnOnce(&mut World) + 'static,
-    ) {
+    pub fn set_context(&mut self, node: NodeId, digest: Digest, subject: ContextOf) {
         let begun = self.begin_change(node, digest);
         let request = Request::SetContext(subject, begun.context.clone());
         self.request(node, request, move |world, outcome| {
-            world.end_change(begun, &outcome);
-            if outcome.is_ok() {
-                then(world);
-            }
+            let own = begun.context.clone();
+            world.end_change(begun, outcome.is_ok().then_some(&own));
         });
     }
 
@@ -252,14 +273,14 @@ impl World {
         let context = DepositContext::decode(&text).unwrap();
         changes.push(Change { context: context.clone(), under_way_at, ..Change::default() });
         trace!(self, "curator: gives {} {context:?} at node {node}", files::name(&digest));
-        let is_recorded = self.promises[lab].receipts.iter().any(|it| it.1 == digest);
-        Begun { context, file: (lab, digest), place, ended: is_recorded.then_some(ended) }
+        Begun { context, file: (lab, digest), place, ended }
     }
 
-    pub fn end_change(&mut self, begun: Begun, outcome: &Outcome) {
+    /// With the context that the deposit has `kept`, if the curator was told.
+    pub fn end_change(&mut self, begun: Begun, kept: Option<&DepositContext>) {
         let own = self.contexts.change_mut(&begun);
         own.under_way_at = None;
-        let (Ok(Response::Context(kept)), Some(ended)) = (outcome, begun.ended) else { return };
+        let (Some(kept), ended) = (kept, begun.ended) else { return };
         own.has_stray_copy = false;
         let (changes, is_own) =
             (self.contexts.changes.get_mut(&begun.file).unwrap(), *kept == begun.context);
@@ -314,20 +335,14 @@ impl World {
         at: Instant,
     ) -> Vec<&DepositContext> {
         let ContextModel { changes, lost, .. } = &self.contexts;
-        let heirs = |old: Digest| {
-            let is_heir = move |it: &Change| it.inherits.as_ref().is_some_and(|it| it.0 == old);
-            let all =
-                changes.iter().filter(move |(file, all)| file.0 == lab && all.iter().any(is_heir));
-            all.map(|(file, _)| file.1)
-        };
         let first = usize::from(!self.promises[lab].has_lost_a_disk);
         let (mut left, mut seen, mut possible) =
-            (vec![(*digest, &[][..], false)], BTreeSet::new(), vec![]);
-        while let Some(source @ (file, overruled, is_rival)) = left.pop() {
+            (vec![(*digest, &[][..])], BTreeSet::new(), vec![]);
+        while let Some(source @ (file, overruled)) = left.pop() {
             let is_lost = lost.contains(&(lab, file));
             let stands = |(place, it): &(usize, &Change)| {
                 let is_latest = it.outranked_at.is_none_or(|time| at <= time);
-                is_lost || is_rival || is_latest && !overruled.contains(place)
+                is_lost || is_latest && !overruled.contains(place)
             };
             if !seen.insert(source) {
                 continue;
@@ -337,16 +352,7 @@ impl World {
                     possible.push(&change.context);
                     continue;
                 };
-                left.push((*old, if is_lost { &[] } else { overruled }, false));
-                // Two readings that are both searched are corrected apart.
-                left.extend(
-                    heirs(*old)
-                        .filter(|it| *it != file && it != digest)
-                        .map(|it| (it, &[][..], true)),
-                );
-            }
-            if is_rival {
-                left.extend(heirs(file).map(|it| (it, &[][..], true)));
+                left.push((*old, if is_lost { &[] } else { overruled }));
             }
         }
         possible

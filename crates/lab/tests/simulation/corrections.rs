@@ -1,23 +1,19 @@
 //! What [`contexts`](crate::contexts) leaves out: corrections that are based on a list, copies of them
-//! that come late, corrections that fail in a row, replacements that inherit, and new keys.
+//! that come late, corrections that fail in a row, and new keys.
 
 use std::time::Duration;
 
-use context::DepositContext;
-use library::Digest;
 use rand::prelude::*;
-use spectra::{Provenance, shorten};
 use spectramesh_lab::machine::*;
 
-use crate::contexts::Change;
 use crate::world::{Host, NodeId, World, ms, trace};
 
 impl World {
     pub fn plan_corrections(&mut self, length: Duration) {
         if self.random.random() {
-            self.plan_lines(length);
+            self.plan_chains(length);
         }
-        (self.contexts.is_planned, self.contexts.may_inherit) = (true, true);
+        self.contexts.is_planned = true;
         for _ in 0..self.random.random_range(10..60) {
             let node = self.random.random_range(0..self.nodes.len());
             let time = (length - ms(1000)).mul_f64(self.random.random());
@@ -45,7 +41,7 @@ impl World {
         let Some(&other) = self.nodes[node].peers.choose(&mut self.random) else { return };
         let Some(name) = self.recent_deposit(node) else { return };
         let correct = move |world: &mut World, node| {
-            world.set_context(node, name.digest.unwrap(), ContextOf::Deposit(name, None), |_| ())
+            world.set_context(node, name.digest.unwrap(), ContextOf::Deposit(name, None))
         };
         (0..3).for_each(|_| self.at_node(node, correct));
         let soon = ms(self.random.random_range(0..150));
@@ -98,45 +94,11 @@ impl World {
                     crate::files::name(&digest)
                 );
             }
-            world.end_change(begun, &outcome);
+            let own = begun.context.clone();
+            world.end_change(begun, outcome.is_ok().then_some(&own));
             if let Err(Refusal::ContextChanged(present)) = outcome {
                 world.count("corrections applied again");
                 world.correct_from(node, name, present);
-            }
-        });
-    }
-
-    /// Half of the replacements are given no context of their own.
-    pub fn give_context_to_run(
-        &mut self,
-        node: NodeId,
-        (new, provenance): (Digest, Provenance),
-        then: impl FnOnce(&mut World) + 'static,
-    ) {
-        let Some(running) = &self.nodes[node].running else { return };
-        let old =
-            running.machine.records().find(|it| Some(shorten(&it.digest)) == provenance.replaces);
-        let old = old.map(|it| it.digest).filter(|_| self.contexts.is_planned);
-        let Some(old) = old else { return self.give_context(node, new, then) };
-        if !self.contexts.may_inherit {
-            // It inherits all the same, if every copy of its own context is lost.
-            let (inherits, outranked_at) = (Some((old, Vec::new())), Some(self.began));
-            let inherited = Change { inherits, outranked_at, ..Change::default() };
-            self.contexts.changes_mut(self.nodes[node].lab, new).push(inherited);
-            return self.give_context(node, new, then);
-        }
-        let (lab, is_given) = (self.nodes[node].lab, self.random.random());
-        let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
-        let inherited = Change { inherits: Some((old, overruled)), ..Change::default() };
-        self.contexts.changes_mut(lab, new).push(inherited);
-        let subject = ContextOf::Replacement { new, old, name: shorten(&old), emptied: Vec::new() };
-        if is_given {
-            return self.set_context(node, new, subject, then);
-        }
-        self.request(node, Request::SetContext(subject, DepositContext::default()), |world, it| {
-            if it.is_ok() {
-                world.count("contexts inherited");
-                then(world);
             }
         });
     }

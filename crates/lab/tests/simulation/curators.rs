@@ -7,7 +7,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
 use spectra::{LabId, Provenance};
-use spectramesh_lab::machine::{DepositName, Refusal, Request, Response};
+use spectramesh_lab::machine::{DepositName, Refusal, Request, Response, Submission};
 
 use crate::checker::Promises;
 use crate::directory_host::member;
@@ -54,12 +54,14 @@ impl World {
 
     pub fn deposit_as(&mut self, node: NodeId, digest: Digest, provenance: Provenance) {
         trace!(self, "curator: deposits {} at node {node}", files::name(&digest));
-        let save = move |world: &mut World, is_stored: bool| {
+        let save = move |world: &mut World, judged_at, is_stored: bool| {
             if is_stored {
                 let was_retired = world.directory.has_retired(world.nodes[node].lab, &digest);
-                world.request(
+                let submission = Submission::of(files::describe_as(digest, provenance));
+                world.submit(
                     node,
-                    Request::Deposit(files::describe_as(digest, provenance)),
+                    Submission { judged_at: Some(judged_at), ..submission },
+                    None,
                     move |world, outcome| {
                         if let Ok(Response::Saved(number)) = outcome {
                             let is_retired =
@@ -68,7 +70,6 @@ impl World {
                             assert!(!is_futile, "a retired deposit gets a receipt");
                             world.note_receipt(node, number, digest);
                             world.note_reading(world.nodes[node].lab, (number, digest), provenance);
-                            world.give_context(node, digest, |_| ());
                         }
                     },
                 );
@@ -78,8 +79,9 @@ impl World {
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
             let found = machine.recognise(digest, None);
             if admitted.is_ok() && found.removal.is_none() && !found.is_in_doubt {
-                world.give_context(node, digest, move |world| {
-                    world.store_file(node, (digest, provenance), save)
+                let judged_at = machine.ledger_state();
+                world.store_file(node, (digest, provenance), move |world, is_stored| {
+                    save(world, judged_at, is_stored)
                 });
             }
         });
@@ -93,7 +95,7 @@ impl World {
         let kept = promises.receipts.iter().map(|it| (it.0, it.1));
         let all = kept.chain(promises.lost_receipts.iter().copied());
         let Some((number, digest)) = all.choose(&mut self.random) else { return };
-        if let Some(run) = self.lines.run_of(lab, &digest) {
+        if let Some(run) = self.chains.run_of(lab, &digest) {
             return self.withdraw_run(node, run);
         }
         // The lab asks the directory that first. One that was restored without the lab has no doubt.

@@ -11,8 +11,6 @@ use crate::world::{Host, World, ms, trace};
 pub struct DirectoryHost {
     pub state: State,
     pub is_up: bool,
-    /// Then it keeps no marks, and no withdrawn digests.
-    pub is_at_level_15: bool,
     /// Oldest first.
     pub backups: Vec<State>,
     /// By lab: every list of deposits that the directory has had and that no later one continues.
@@ -33,7 +31,6 @@ impl DirectoryHost {
         DirectoryHost {
             state: State::default(),
             is_up: false,
-            is_at_level_15: false,
             backups,
             histories,
             tails: Tails::default(),
@@ -60,6 +57,9 @@ impl DirectoryHost {
     /// As after a restart of a majority.
     pub fn begin_era(&mut self) {
         self.eras += 1;
+        // Its nodes give it the level back.
+        crate::witnesses::give_seal_key(&mut self.state);
+        self.state.apply(Command::RaiseLevel(net::Level::THIRD)).unwrap();
         self.state.apply(Command::BeginEra(Era::numbered(self.eras))).unwrap();
         self.is_up = true;
     }
@@ -80,8 +80,6 @@ impl DirectoryHost {
 impl World {
     pub fn start_directory(&mut self) {
         self.directory.begin_era();
-        crate::witnesses::give_seal_key(&mut self.directory.state);
-        self.directory.state.apply(Command::RaiseLevel(net::Level::SECOND)).unwrap();
         for lab in 0..self.labs.len() {
             self.directory.state.apply(Command::AddNewLab(member(lab))).unwrap();
         }
@@ -130,7 +128,7 @@ impl World {
             if confirms && page.is_confirmed {
                 self.check_lost_receipts(lab, &history);
             }
-            self.check_lines(lab, &page);
+            self.check_chains(lab, &page);
             *self.directory.histories[lab].last_mut().unwrap() = history;
         }
         outcome

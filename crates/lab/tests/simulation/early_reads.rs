@@ -14,7 +14,6 @@ use crate::world::{Host, World, ms};
 fn restore_around(change: fn(&mut World), is_wrong: fn(&LabMachine) -> bool) {
     for stops in [false, true] {
         for mut world in worlds().filter(|world| world.nodes.len() == 2) {
-            world.directory.is_at_level_15 = false;
             world.save([1]);
             let (backup, disks) = world.back_up_all();
             change(&mut world);

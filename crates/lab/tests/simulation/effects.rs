@@ -1,7 +1,7 @@
 //! Carries out a machine's actions, as its driver does. Each takes a time of its own, so they end in
 //! any order.
 
-use directory::{Command, DirectoryError, LabChange};
+use directory::{Command, DirectoryError, LabChange, Restoration};
 use library::Digest;
 use search::Permission;
 use spectra::{LabId, Provenance};
@@ -48,16 +48,18 @@ impl World {
                         world.send(id, Event::Bars(Some(page.era), bars.clone()));
                         world.send(id, Event::Losses(losses.iter().copied().collect()));
                     }
+                    if let Ok((page, ..)) = &read {
+                        let opened = page.deposits.iter().filter_map(|it| world.opened(id, it));
+                        let (all, is_confirmed) = (opened.collect(), page.is_confirmed);
+                        world.send(id, Event::Contexts { all, is_confirmed });
+                    }
                     world.send(id, Event::Read(read.map(|(page, ..)| page)))
                 },
             ),
             Action::Bar(era, digests) => self.call_directory(
                 host,
-                move |world| match world.directory.is_at_level_15 {
-                    true => Ok(false),
-                    false => {
-                        world.change_lab(lab, Some(era), LabChange::Bar(digests)).map(|_| true)
-                    }
+                move |world| {
+                    world.change_lab(lab, Some(era), LabChange::Bar(digests)).map(|_| true)
                 },
                 move |world, outcome| world.send(id, Event::Barred(outcome)),
             ),
@@ -69,15 +71,18 @@ impl World {
             Action::RecordLosses(era, seen) => self.record_losses(id, era, seen),
             Action::ReadNames { after } => self.read_names(id, after),
             Action::RecordContexts(era, all) => self.record_contexts(id, era, all),
-            Action::Record(era, mut deposit, basis) => {
+            Action::Record(era, mut deposit, RecordTerms { basis, condition, context }) => {
                 let digest = deposit.digest;
-                if let Some(context) = running.machine.context_to_record(&digest) {
+                if let Some(context) = &context {
                     deposit.name = self.contexts.sealed(id, context);
                 }
                 self.call_directory(
                     host,
                     move |world| {
-                        let change = LabChange::RecordSince(basis, deposit);
+                        let change = match condition {
+                            Some(condition) => LabChange::Commit(basis, condition, deposit),
+                            None => LabChange::RecordSince(basis, deposit),
+                        };
                         world
                             .directory
                             .state
@@ -85,16 +90,21 @@ impl World {
                         world.log_in_tail(lab, era, &change);
                         world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
                     },
-                    move |world, number| world.send(id, Event::Recorded { digest, era, number }),
+                    move |world, number| {
+                        world.send(id, Event::Recorded { digest, context, era, number })
+                    },
                 );
             }
-            Action::Publish(era, count) => self.call_directory(
+            Action::Publish(era, count, withdrawn) => self.call_directory(
                 host,
                 move |world| {
-                    world.log_in_tail(lab, era, &LabChange::Publish(count));
-                    world
-                        .change_lab(lab, Some(era), LabChange::Publish(count))
-                        .inspect(|_| world.after_change(id))
+                    let change = if withdrawn.is_empty() {
+                        world.log_in_tail(lab, era, &LabChange::Publish(count));
+                        LabChange::Publish(count)
+                    } else {
+                        LabChange::Restore(Restoration { withdrawn, ..Default::default() }, count)
+                    };
+                    world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
                 },
                 move |world, outcome| world.send(id, Event::Published(outcome.map(drop))),
             ),

@@ -155,7 +155,6 @@ impl World {
             (self.nodes[node].tip, self.promises[lab].has_lost_a_tip) = (disk.tip.clone(), true);
         }
         (self.nodes[node].disk, self.promises[lab].has_lost_a_disk) = (disk, true);
-        self.promises[lab].lost_ledgers.insert(node);
         self.drop_lost_promises(lab);
     }
 

@@ -11,7 +11,6 @@ use crate::world::{World, ms};
 impl World {
     /// Only the first node runs afterwards, on an old disk and without its policy.
     fn lose_a_block(&mut self) {
-        self.directory.is_at_level_15 = false;
         self.save([1]);
         let disk = self.nodes[0].disk.clone();
         let researchers = [(ADA.into(), Some(Permission::Blocked))].into();

@@ -4,30 +4,29 @@
 //! One seed gives one schedule. `SEEDS=0..1000000` runs others than the usual ones, on `THREADS`
 //! threads, and `SEEDS=17 TRACE=1` prints all that happens in one.
 
+mod chains;
 mod checker;
 mod contexts;
 mod corrections;
 mod curators;
 mod directory_host;
 mod disk;
+mod earlier_replacements;
 mod early_reads;
 mod effects;
-mod ended_lines;
 mod faults;
 mod files;
 mod frozen_node;
 mod gateway;
-mod half_done_lines;
-mod lines;
 mod lost_numbers;
 mod lost_policy;
 mod moved_node;
 mod node;
 mod operator;
-mod races;
 mod rare_faults;
 mod readings;
 mod recovery;
+mod replacing;
 mod search_links;
 mod set_aside;
 mod tails;
@@ -189,15 +188,21 @@ fn they_do_so_too_if_a_run_has_several_readings() {
 #[test]
 fn they_do_so_too_if_runs_are_replaced() {
     let total = run_all(|seed| {
-        let at_level_15 = |world: &mut World, length| {
-            world.directory.is_at_level_15 = true;
-            world.plan_lines(length);
+        let with_tails = |world: &mut World, length| {
+            world.plan_chains(length);
+            world.plan_tails(length);
         };
-        run_with(seed, if seed % 4 == 0 { at_level_15 } else { World::plan_lines }).tally
+        run_with(seed, if seed % 4 == 0 { with_tails } else { World::plan_chains }).tally
     });
-    for what in
-        ["replacements", "revivals", "runs withdrawn", "replaced deposits named", "files discarded"]
-    {
+    for what in [
+        "replacements",
+        "revivals",
+        "runs withdrawn",
+        "replaced deposits named",
+        "files discarded",
+        "deposits kept",
+        "replacements that came too late",
+    ] {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
     }
 }

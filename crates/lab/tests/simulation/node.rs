@@ -130,6 +130,7 @@ impl World {
         let policy = decisions.policy(Permission::Trusted);
         let boot = Boot {
             peers: node.peers.len(),
+            level: net::Level::THIRD,
             author: format!("{id}-{}", node.run),
             decisions: decisions.clone(),
             tip: node.tip.clone(),
@@ -179,10 +180,13 @@ impl World {
         request: Request,
         then: impl FnOnce(&mut World, Outcome) + 'static,
     ) {
-        let Node { running: Some(running), disk, .. } = &mut self.nodes[id] else { return };
+        let Node { running: Some(running), disk, lab, .. } = &mut self.nodes[id] else { return };
         match &request {
-            Request::Deposit(deposit) => running.requested.extend([deposit.digest]),
-            Request::Adopt => running.requested.extend(disk.files.keys()),
+            Request::Deposit(it) => running.requested.extend([it.deposit.digest]),
+            Request::Adopt => {
+                running.requested.extend(disk.files.keys());
+                disk.files.keys().for_each(|file| self.contexts.note_adoption(*lab, *file));
+            }
             _ => {}
         }
         running.last_request += 1;

@@ -49,6 +49,7 @@ impl World {
             let moved = receipts
                 .extract_if(.., |it| it.0 > number && kept.get(it.0 as usize - 1) != Some(&it.1));
             renumbered.extend(moved.map(|(_, file, _)| file));
+            self.forget_renumbered_readings(lab);
             self.release_witnesses(lab);
             return self.at_node(node, move |world, node| {
                 world.request(node, Request::Settle { number, keep }, |_, _| ());

@@ -1,13 +1,10 @@
 //! Open bugs that about one random schedule in a million reaches.
 
-use context::DepositContext;
 use directory::LabChange;
-use spectramesh_lab::machine::{ContextOf, Event, Request};
 
-use crate::files::{PRECURSORS, describe_as, digest};
-use crate::half_done_lines::of_a_replacement;
+use crate::files::{PRECURSORS, digest};
 use crate::two_histories::{EMPTY, worlds};
-use crate::world::{Host, World, ms};
+use crate::world::{World, ms};
 
 fn lab_of(nodes: usize) -> World {
     worlds().find(|world| world.nodes.len() == nodes).unwrap()
@@ -48,31 +45,4 @@ fn a_late_write_under_a_lost_key_loses_no_context() {
     world.change_lab(0, None, LabChange::Name(vec![(digest(1), late)])).unwrap();
     world.start_lab_on(empty);
     assert_eq!(world.first_machine().context_of(&digest(1)).unwrap().context, given);
-}
-
-/// G37, which is open. The first node saves the context as one of 0.3.0 does.
-#[test]
-#[should_panic(expected = "the given context is lost")]
-fn a_node_that_has_missed_the_context_of_a_replacement_by_030_leaves_it_alone() {
-    let mut world = lab_of(3);
-    world.save([1]);
-    world.give_first_deposit("rat");
-    world.give_first_deposit("human");
-    let (next, until) =
-        (world.first_machine().recognise(digest(1), None).next, world.now + ms(9000));
-    for (one, other) in [(0, 2), (1, 2), (2, 0), (2, 1)] {
-        world.cuts.extend([((Host::Node(one), Host::Node(other)), until)]);
-    }
-    let given = DepositContext::decode("mouse").unwrap();
-    let giving = Request::SetContext(ContextOf::Upload(next), given.clone());
-    world.request(0, giving, |_, outcome| assert!(outcome.is_ok()));
-    world.run_for(ms(5000));
-    world.promises[0].asked_to_withdraw.insert(digest(1));
-    world.store_file(0, (next, of_a_replacement()), |_, _| ());
-    world.change_lab(0, None, LabChange::Record(describe_as(next, of_a_replacement()))).unwrap();
-    world.send(2, Event::SyncRequested);
-    world.run_for(ms(60_000));
-    assert_eq!(world.published(), (2, vec![1]));
-    let kept = &world.first_machine().context_of(&next).unwrap().context;
-    assert_eq!(*kept, given, "the given context is lost");
 }

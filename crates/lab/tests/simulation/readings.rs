@@ -105,6 +105,12 @@ impl World {
         (record.digest == digest).then_some(record.reading.provenance)
     }
 
+    /// An operator has given the numbers of some receipts to other files.
+    pub fn forget_renumbered_readings(&mut self, lab: usize) {
+        let renumbered = &self.promises[lab].renumbered;
+        self.readings.receipts.retain(|it| it.lab != lab || !renumbered.contains(&it.deposit.1));
+    }
+
     /// A receipt holds unless both the directory and a disk of the lab have gone back.
     fn binding_receipts(&self, lab: usize) -> impl Iterator<Item = &Receipt> {
         let has_all_disks = !self.promises[lab].has_lost_a_disk;

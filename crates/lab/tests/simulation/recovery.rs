@@ -108,7 +108,7 @@ impl World {
             require(machine.report().unsettled == 0, "a deposit is unsettled")?;
             require(waiting.is_empty(), "a request has no answer")?;
         }
-        self.fault_in_lines(lab, &page).map_or(Ok(()), Err)?;
+        self.fault_in_chains(lab, &page).map_or(Ok(()), Err)?;
         self.fault_in_readings(lab).or(self.fault_in_contexts(lab)).map_or(Ok(()), Err)
     }
 
@@ -120,7 +120,7 @@ impl World {
                 let promises = &self.promises[lab];
                 let may_be_gone = promises.has_lost_a_disk
                     || promises.asked_to_withdraw.contains(&lost.record.digest)
-                        && self.lines.run_of(lab, &lost.record.digest).is_none();
+                        && self.chains.run_of(lab, &lost.record.digest).is_none();
                 trace!(self, "recovery: {} is lost", files::name(&lost.record.digest));
                 assert!(may_be_gone, "a recorded deposit is on no disk");
                 let (digest, provenance) = (lost.record.digest, lost.record.reading.provenance);

@@ -39,9 +39,6 @@ pub fn give_seal_key(state: &mut directory::State) {
 
 impl World {
     pub fn start_witnesses(&mut self) {
-        for state in self.directory.backups.iter_mut().chain([&mut self.directory.state]) {
-            give_seal_key(state);
-        }
         for id in 0..self.gateways.len() {
             self.witnesses.all.push(Witness::default());
             self.ask_for_verdicts(id);
@@ -112,7 +109,6 @@ impl World {
         let asked = seen.into_iter().map(|what| (Loss { lab, era, what }, LossMark::Suspected));
         let asked = Vec::from_iter(asked);
         let serve = move |world: &mut World| {
-            give_seal_key(&mut world.directory.state);
             let reply = world.judge(&asked, true);
             if reply.iter().any(|(_, mark)| *mark == LossMark::Found) {
                 world.promises[lab.0 as usize].unreported.clear();

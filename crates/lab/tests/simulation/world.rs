@@ -9,11 +9,11 @@ use rand::prelude::*;
 use search::Answer;
 
 use crate::Tally;
+use crate::chains::ChainModel;
 use crate::checker::{Promises, Sent};
 use crate::contexts::ContextModel;
 use crate::directory_host::DirectoryHost;
 use crate::gateway::Gateway;
-use crate::lines::LineModel;
 use crate::node::Node;
 use crate::readings::ReadingModel;
 use crate::search_links::Tier;
@@ -64,7 +64,7 @@ pub struct World {
     pub contexts: ContextModel,
     pub witnesses: crate::witnesses::Witnesses,
     pub readings: ReadingModel,
-    pub lines: LineModel,
+    pub chains: ChainModel,
     pub answers: Vec<(Sent, Answer)>,
     /// Until when what one host sends another is lost.
     pub cuts: BTreeMap<(Host, Host), Instant>,
@@ -111,7 +111,7 @@ impl World {
             contexts: ContextModel::default(),
             witnesses: Default::default(),
             readings: ReadingModel::default(),
-            lines: LineModel::default(),
+            chains: ChainModel::default(),
             answers: Vec::new(),
             nodes,
             labs,

@@ -126,6 +126,11 @@ impl SearchableState<'_> {
             return is_current.then_some(()).ok_or(Obstacle::Lasting(Reason::Unproven));
         } else {
             let indexed = self.lease.published.unwrap_or(0).min(self.through);
+            // A retirement may go with a later deposit, which has replaced that one.
+            if self.lease.published != Some(indexed) && !self.retired_beyond(pin).is_empty() {
+                request.word.is_unvouched = true;
+                return self.can_search(&target, self.retired_at_least);
+            }
             let latest = History::among(self.hashes, indexed).unwrap_or_default();
             request.word.is_unvouched = vouched != Ok(latest);
             latest

@@ -51,7 +51,7 @@ pub struct Contexts {
     withdrawn: BTreeSet<Digest>,
     /// Those of the held whose files have not been given a number.
     unnumbered: BTreeSet<Digest>,
-    /// The versions of those that went with a closed line. A peer may still have them.
+    /// The versions of those that had neither a record nor a file here. A peer may still have them.
     discarded: BTreeMap<Digest, ContextVersion>,
     table: Arc<ContextTable>,
 }
@@ -102,11 +102,6 @@ impl Contexts {
     /// Nothing if the node lacks a later one.
     pub fn latest(&self, digest: &Digest) -> Option<&VersionedContext> {
         self.get(digest).filter(|_| !self.lacking.contains_key(digest))
-    }
-
-    /// The one of these deposits with the highest known version, if any has a context.
-    pub fn highest(&self, all: impl Iterator<Item = Digest>) -> Option<Digest> {
-        all.filter_map(|it| Some((self.known(&it)?, it))).max().map(|(_, digest)| digest)
     }
 
     pub fn listed(&self, digest: &Digest) -> ListedContext {

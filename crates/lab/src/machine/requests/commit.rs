@@ -3,10 +3,10 @@
 //! 1. It is durable on this disk. That is so before it gets here.
 //! 2. In a lab of several nodes, it is durable on a second. If that holds another reading of the
 //!    same file, only the record can choose between the two, and this step is repeated after step 3.
-//! 3. The directory records it, and gives it its number.
+//! 3. The directory records it with its context, if its [condition](Submission) holds, and gives it
+//!    its number.
 //! 4. It is searchable here, and then its number is [published](crate::machine::publisher).
-//! 5. That is [confirmed](super::confirmation). A replacement is confirmed again once the directory
-//!    has retired what it replaces, since a peer [vouches](crate::machine::lease) by numbers.
+//! 5. That is [confirmed](super::confirmation), and so is its [context](super::context_change).
 //!
 //! Every step may be repeated. A deposit that stops before step 3 keeps its file, since its record
 //! may exist or still be on its way. Otherwise it is [set aside](crate::machine::unnumbered).
@@ -14,20 +14,22 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use directory::{DirectoryError, Era, NewDeposit, RecordedDeposit};
+use directory::{DirectoryError, Era};
 use library::Digest;
 use spectra::Provenance;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
-use crate::machine::inventory::Inventory;
-use crate::machine::ledger::Ledger;
+use super::context_change::ContextChange;
+use crate::machine::chains::refuse_removed;
+use crate::machine::contexts::VersionedContext;
+use crate::machine::contexts::versions::copied;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
-use crate::machine::line_marks::{Topic, note_of};
-use crate::machine::lines::Fate;
-use crate::machine::protocol::{Action, PeerId};
+use crate::machine::line_marks::LineMark;
+use crate::machine::protocol::{Action, ContextOf, PeerId, RecordTerms};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
+use crate::machine::submission::Submission;
 use crate::machine::turn::Turn;
 
 /// How long a deposit waits for the node to check its records, after the directory has restarted.
@@ -36,8 +38,6 @@ const ERA_TIMEOUT: Duration = Duration::from_secs(5);
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 enum Stage {
-    /// A peer that has a replacement's file may finish it alone, so the marks go first.
-    Marked,
     New,
     /// With the peers that have neither kept the file nor failed to.
     Copying(BTreeSet<PeerId>),
@@ -47,6 +47,8 @@ enum Stage {
     AwaitingEra(Instant),
     Recording(Era),
     Recorded(Era, Result<u32, DirectoryError>),
+    /// The ledger lacks what has outdated the condition.
+    Outdated(Ticket, Instant),
     /// The ledger lacks a record before this one, or has another in its place.
     Reading {
         number: u32,
@@ -54,10 +56,11 @@ enum Stage {
         ticket: Ticket,
         deadline: Instant,
     },
-    /// A peer gets the marks, or the record for which alone it gives up another reading.
+    /// A peer gets the record for which alone it gives up another reading.
     Telling(LedgerCopies),
     Publishing(Ticket, Instant),
     Confirming(u32, Confirmation),
+    Confirmed(u32),
 }
 
 /// What is done about a peer that holds another reading of the file.
@@ -68,76 +71,43 @@ enum OtherReading {
     CountsNoMore,
 }
 
+enum ContextStage {
+    AwaitingNumber,
+    Confirming(Box<ContextChange>),
+    Done,
+}
+
 pub struct Commit {
-    deposit: NewDeposit,
+    submission: Submission,
     stage: Stage,
     other_reading: OtherReading,
-    /// Those of the [replaced](replaced_numbers) that were retired when the confirmation began.
-    told_retired: Vec<u32>,
+    /// The peers from which a replacement gets the context that it inherits or must outrank.
+    asked: Option<Ticket>,
+    /// The one that was sent with the record.
+    carried: Option<VersionedContext>,
+    context: ContextStage,
     /// Without a curator to tell, the commit ends at step 3.
     wants_receipt: bool,
 }
 
-/// A receipt says that a deposit will be searched, which a removed one will not.
-pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
-    match ledger.number_of(digest) {
-        _ if ledger.has_left() => Err(Refusal::Left),
-        _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
-        Some(number)
-            if ledger.is_retired(number) || ledger.has_note(Topic::Retired, note_of(digest)) =>
-        {
-            Err(Refusal::Retired(number))
-        }
-        _ => Ok(()),
-    }
-}
-
-fn refuse_late(
-    deposit: &NewDeposit,
-    services: &mut Services,
-    turn: &mut Turn,
-) -> Result<(), Refusal> {
-    let (inventory, replaces) = (&mut services.inventory, deposit.reading.provenance.replaces);
-    let refusal = match inventory.lines().fate(deposit.digest, replaces) {
-        Fate::Numbered => return Ok(()),
-        Fate::Withheld => Refusal::Withheld,
-        Fate::Discarded => Refusal::LineClosed,
-    };
-    inventory.unnumbered.give_up(deposit.digest, turn);
-    // Its record may be on its way.
-    services.reconciler.expect_late_commit(turn);
-    Err(refusal)
-}
-
-/// The withdrawn deposits that this one has replaced.
-fn replaced_numbers(number: u32, inventory: &Inventory) -> Vec<u32> {
-    let ledger = inventory.ledger();
-    let earlier = ledger.record(number).into_iter().flat_map(|own| inventory.lines().earlier(own));
-    earlier.filter(|it| ledger.is_withdrawn(&it.digest)).map(|it| it.number).collect()
-}
-
-fn confirm(number: u32, told: &mut Vec<u32>, services: &mut Services, turn: &Turn) -> Stage {
-    *told = replaced_numbers(number, &services.inventory);
-    told.retain(|&it| services.inventory.ledger().is_retired(it));
-    Stage::Confirming(number, Confirmation::begin(Needed::Everything, services, turn))
-}
-
 impl Commit {
-    pub fn new(deposit: NewDeposit, wants_receipt: bool) -> Commit {
-        let stage = deposit.reading.provenance.replaces.map_or(Stage::New, |_| Stage::Marked);
+    pub fn new(submission: Submission, wants_receipt: bool) -> Commit {
         Commit {
-            deposit,
-            stage,
+            submission,
+            stage: Stage::New,
             other_reading: OtherReading::NoneMet,
-            told_retired: Vec::new(),
+            asked: None,
+            carried: None,
+            context: if wants_receipt { ContextStage::AwaitingNumber } else { ContextStage::Done },
             wants_receipt,
         }
     }
 
     pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<Provenance>) {
+        let deposit = &self.submission.deposit;
         match &mut self.stage {
-            _ if *digest != self.deposit.digest => {}
-            Stage::Copying(_) if kept == Some(self.deposit.reading.provenance) => {
+            _ if *digest != deposit.digest => {}
+            Stage::Copying(_) if kept == Some(deposit.reading.provenance) => {
                 self.stage = Stage::Copied;
             }
             Stage::Copying(_) if kept.is_some() && self.other_reading == OtherReading::NoneMet => {
@@ -148,8 +118,13 @@ impl Commit {
         }
     }
 
-    pub fn on_recorded(&mut self, digest: &Digest, era: Era, number: &Result<u32, DirectoryError>) {
-        if *digest == self.deposit.digest
+    pub fn on_recorded(
+        &mut self,
+        (digest, context): (&Digest, &Option<VersionedContext>),
+        era: Era,
+        number: &Result<u32, DirectoryError>,
+    ) {
+        if (digest, context) == (&self.submission.deposit.digest, &self.carried)
             && matches!(self.stage, Stage::Recording(own) if own == era)
         {
             self.stage = Stage::Recorded(era, number.clone());
@@ -162,8 +137,80 @@ impl Commit {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Option<Result<u32, Refusal>> {
-        services.inventory.unnumbered.await_request(self.deposit.digest, turn);
-        self.try_step(services, turn).transpose()
+        services.inventory.unnumbered.await_request(self.submission.deposit.digest, turn);
+        let outcome = self.try_step(services, turn).and_then(|number| {
+            Ok(number.zip(self.confirm_context(services, turn)?).map(|it| it.0))
+        });
+        outcome.transpose()
+    }
+
+    /// Each takes three round trips to the directory, so the two are confirmed side by side.
+    fn confirm_context(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Option<()>, Refusal> {
+        let (ledger, digest) = (services.inventory.ledger(), self.submission.deposit.digest);
+        // A replacement may inherit until it is published.
+        let last = if self.submission.is_replacement() { ledger.published() } else { u32::MAX };
+        if matches!(self.context, ContextStage::AwaitingNumber)
+            && ledger.number_of(&digest).is_some_and(|number| number <= last)
+        {
+            let given = self.submission.context.as_ref().map(|it| &it.context);
+            let carried = self.carried.as_ref().filter(|it| it.version != copied(it.version));
+            self.context = match given.filter(|it| !it.is_empty()).or(carried.map(|it| &it.context))
+            {
+                Some(context) => {
+                    let subject = ContextOf::Upload(digest);
+                    let change = ContextChange::begin(subject, context.clone(), services, turn);
+                    ContextStage::Confirming(Box::new(change))
+                }
+                None => ContextStage::Done,
+            };
+        }
+        if let ContextStage::Confirming(change) = &mut self.context
+            && change.step(services, turn).transpose()?.is_some()
+        {
+            self.context = ContextStage::Done;
+        }
+        Ok(matches!(self.context, ContextStage::Done).then_some(()))
+    }
+
+    /// For a file that has no number in the ledger.
+    fn check_chain(&self, services: &mut Services, turn: &mut Turn) -> Result<(), Refusal> {
+        let Submission { deposit, revives, .. } = &self.submission;
+        let Some(link) = deposit.reading.provenance.replaces else { return Ok(()) };
+        if self.wants_receipt {
+            services.refuse_replacing()?;
+        }
+        let outcome = services.inventory.chains().admit(deposit.digest, link, *revives);
+        outcome.inspect_err(|_| services.inventory.unnumbered.give_up(deposit.digest, turn))
+    }
+
+    /// Sends the record, unless the node has yet to hear the directory or the peers.
+    fn record(&mut self, services: &mut Services, turn: &mut Turn) -> Result<Option<Era>, Refusal> {
+        let has_contexts = self.asked.is_none_or(|ticket| {
+            services.mirror.has_read() && services.peers.have_given_contexts(ticket) == Some(true)
+        });
+        let Some(era) = services.reconciler.era().filter(|_| has_contexts) else { return Ok(None) };
+        self.check_chain(services, turn)?;
+        let (deposit, condition) =
+            (self.submission.deposit.clone(), self.submission.condition(services)?);
+        self.carried = self.submission.context_to_record(services)?;
+        let basis = services.reconciler.record_basis(&deposit.digest, services.inventory.ledger());
+        let context = self.carried.clone();
+        turn.act(Action::Record(era, deposit, RecordTerms { basis, condition, context }));
+        Ok(Some(era))
+    }
+
+    /// Says no if the ledger lacks a record before it, or has another in its place.
+    fn append(&self, number: u32, era: Era, services: &mut Services, turn: &mut Turn) -> bool {
+        services.reconciler.on_records(Some(era));
+        let fits = services.inventory.append(self.submission.record(number), turn);
+        if let Some(context) = self.carried.as_ref().filter(|_| fits) {
+            services.inventory.ledger_mut().take_context(context);
+        }
+        fits
     }
 
     fn try_step(
@@ -171,31 +218,24 @@ impl Commit {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Result<Option<u32>, Refusal> {
-        let digest = self.deposit.digest;
-        let (inventory, replaces) = (&services.inventory, self.deposit.reading.provenance.replaces);
-        if inventory.ledger().number_of(&digest).is_some()
-            && replaces.is_some_and(|it| inventory.lines().is_outrun(digest, it))
-        {
-            return Err(Refusal::LineClosed);
-        }
-        refuse_removed(&digest, inventory.ledger())?;
-        refuse_late(&self.deposit, services, turn)?;
+        let digest = self.submission.deposit.digest;
+        refuse_removed(&digest, services.inventory.ledger())?;
         loop {
-            let Services { inventory, saver, peers, reconciler, publisher, indexer, bars, .. } =
-                services;
+            let Services { inventory, saver, peers, reconciler, publisher, indexer, .. } = services;
             let known =
                 inventory.ledger().number_of(&digest).filter(|_| reconciler.is_reconciled());
             let is_another =
-                |number| !inventory.ledger().has_record(&record(&self.deposit, number));
+                |number| !inventory.ledger().has_record(&self.submission.record(number));
             if self.wants_receipt && known.is_some_and(is_another) {
                 return Err(Refusal::OtherRules);
             }
             self.stage = match (&mut self.stage, known) {
-                (Stage::Marked | Stage::New, _) if peers.count() == 0 => Stage::Copied,
-                (Stage::Marked, _) => {
-                    let (all, ledger) = (Needed::Everything, inventory.ledger());
-                    Stage::Telling(LedgerCopies::begin(all, ledger, saver, peers, turn))
+                (Stage::New, None) if self.submission.is_replacement() && self.asked.is_none() => {
+                    self.asked = Some(peers.ask_all());
+                    self.check_chain(services, turn)?;
+                    Stage::New
                 }
+                (Stage::New, _) if peers.count() == 0 => Stage::Copied,
                 (Stage::New, _) => {
                     (0..peers.count()).for_each(|peer| turn.act(Action::Offer(peer, digest)));
                     Stage::Copying((0..peers.count()).collect())
@@ -208,19 +248,16 @@ impl Commit {
                     let may_hear = peers.is_any_awaited(ticket) && !turn.has_reached(deadline);
                     return if may_hear { Ok(None) } else { Err(Refusal::NoPeer) };
                 }
+                (Stage::Confirmed(number), _) => return Ok(Some(*number)),
                 // The deposit is saved even if the index fails: it is built again from the log.
                 (Stage::Confirming(number, _), _) if indexer.is_installing(*number) => {
                     return Ok(None);
                 }
                 (Stage::Confirming(number, confirmation), _) => {
-                    let outcome = confirmation.step(services, turn).transpose()?;
-                    let is_told = |it: &u32| self.told_retired.contains(it);
-                    if outcome.is_none()
-                        || replaced_numbers(*number, &services.inventory).iter().all(is_told)
-                    {
-                        return Ok(outcome.map(|()| *number));
+                    match confirmation.step(services, turn).transpose()? {
+                        Some(()) => Stage::Confirmed(*number),
+                        None => return Ok(None),
                     }
-                    confirm(*number, &mut self.told_retired, services, turn)
                 }
                 (_, Some(number)) if !self.wants_receipt => {
                     peers.ask_all();
@@ -242,9 +279,13 @@ impl Commit {
                     Stage::Publishing(publisher.ticket(), turn.after(DIRECTORY_TIMEOUT))
                 }
                 (Stage::Publishing(..), Some(number))
-                    if number <= inventory.ledger().published() =>
+                    if number <= inventory.ledger().published()
+                        && inventory.chains().without_doubles(number) == number =>
                 {
-                    confirm(number, &mut self.told_retired, services, turn)
+                    Stage::Confirming(
+                        number,
+                        Confirmation::begin(Needed::Everything, services, turn),
+                    )
                 }
                 (Stage::Publishing(_, deadline), Some(_)) if publisher.awaits_index() => {
                     *deadline = turn.after(DIRECTORY_TIMEOUT);
@@ -255,36 +296,44 @@ impl Commit {
                     return publisher.failure(*ticket).or(is_late).map_or(Ok(None), Err);
                 }
                 (Stage::Publishing(..), None) => Stage::Copied,
-                (Stage::Recorded(..) | Stage::Reading { .. }, Some(_)) => Stage::Copied,
-                (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
-                (Stage::AwaitingEra(deadline), None) => match reconciler.era() {
-                    // A replacement's marks go first, or a lost disk would leave its record without them.
-                    Some(era)
-                        if self.deposit.reading.provenance.replaces.is_none()
-                            || bars.is_at_rest(era, inventory.ledger()) =>
-                    {
-                        let basis = reconciler.record_basis(&digest, inventory.ledger());
-                        turn.act(Action::Record(era, self.deposit.clone(), basis));
-                        Stage::Recording(era)
-                    }
-                    _ if turn.has_reached(*deadline) => return Err(Refusal::NotReconciled),
-                    _ => return Ok(None),
-                },
-                (Stage::Recording(_), None) => return Ok(None),
-                // Only a directory that was emptied does not know a lab that it knew.
-                (
-                    Stage::Recorded(era, Err(DirectoryError::NewEra | DirectoryError::NotAMember)),
-                    None,
-                ) => {
-                    reconciler.end_era(*era);
+                (Stage::Recorded(..) | Stage::Outdated(..) | Stage::Reading { .. }, Some(_)) => {
                     Stage::Copied
                 }
-                (Stage::Recorded(_, Err(DirectoryError::OtherRules)), None) => {
-                    reconciler.request();
-                    return Err(Refusal::OtherRules);
-                }
-                (Stage::Recorded(_, Err(error)), None) => {
-                    return Err(Refusal::Directory(error.clone()));
+                (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
+                (&mut Stage::AwaitingEra(deadline), None) => match self.record(services, turn)? {
+                    Some(era) => Stage::Recording(era),
+                    None if turn.has_reached(deadline) => return Err(Refusal::NotReconciled),
+                    None => return Ok(None),
+                },
+                (Stage::Recording(_), None) => return Ok(None),
+                (Stage::Recorded(era, Err(error)), None) => match error {
+                    // Only a directory that was emptied does not know a lab that it knew.
+                    DirectoryError::NewEra | DirectoryError::NotAMember => {
+                        reconciler.end_era(*era);
+                        Stage::Copied
+                    }
+                    DirectoryError::OtherRules => {
+                        reconciler.request();
+                        return Err(Refusal::OtherRules);
+                    }
+                    DirectoryError::Outdated | DirectoryError::CalledOff => {
+                        let link = self.submission.deposit.reading.provenance.replaces;
+                        if let Some(link) = link.filter(|_| *error == DirectoryError::CalledOff) {
+                            inventory.ledger_mut().mark(LineMark::Closed(link));
+                        }
+                        Stage::Outdated(reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
+                    }
+                    error => return Err(Refusal::Directory(error.clone())),
+                },
+                (&mut Stage::Outdated(ticket, deadline), None) => {
+                    let Some(read) = reconciler.outcome(ticket, deadline, turn) else {
+                        return Ok(None);
+                    };
+                    read.map_err(Refusal::NotChecked)?;
+                    self.check_chain(services, turn)?;
+                    self.submission
+                        .judged_at
+                        .map_or(Ok(Stage::Copied), |_| Err(Refusal::Outdated))?
                 }
                 // The reply may be older than a backup that has been restored since.
                 (Stage::Recorded(era, _) | Stage::Reading { era, .. }, None)
@@ -293,19 +342,18 @@ impl Commit {
                     Stage::Copied
                 }
                 (&mut Stage::Recorded(era, Ok(number)), None) => {
-                    reconciler.on_records(Some(era));
-                    if inventory.append(record(&self.deposit, number), turn) {
-                        Stage::Copied
-                    } else {
-                        let (ticket, deadline) =
-                            (reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
-                        Stage::Reading { number, era, ticket, deadline }
+                    match self.append(number, era, services, turn) {
+                        true => Stage::Copied,
+                        false => {
+                            let (ticket, deadline) =
+                                (services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
+                            Stage::Reading { number, era, ticket, deadline }
+                        }
                     }
                 }
                 (&mut Stage::Reading { number, era, ticket, deadline }, None) => {
-                    reconciler.on_records(Some(era));
-                    if !inventory.append(record(&self.deposit, number), turn) {
-                        let Some(read) = reconciler.outcome(ticket, deadline, turn) else {
+                    if !self.append(number, era, services, turn) {
+                        let Some(read) = services.reconciler.outcome(ticket, deadline, turn) else {
                             return Ok(None);
                         };
                         read.map_err(Refusal::Directory)?;
@@ -315,9 +363,4 @@ impl Commit {
             };
         }
     }
-}
-
-fn record(deposit: &NewDeposit, number: u32) -> RecordedDeposit {
-    let NewDeposit { digest, name, reading, .. } = deposit;
-    RecordedDeposit { number, digest: *digest, name: name.clone(), reading: *reading }
 }

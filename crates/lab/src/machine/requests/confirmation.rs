@@ -10,6 +10,8 @@
 
 use std::time::{Duration, Instant};
 
+use directory::{DirectoryError, Era};
+
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -52,5 +54,62 @@ impl Confirmation {
         }
         let tip_by = *self.tip_by.get_or_insert(turn.after(TIP_TIMEOUT));
         (services.tip.is_over(self.tip) || turn.has_reached(tip_by)).then_some(Ok(()))
+    }
+}
+
+enum Stage {
+    Recording(Ticket, Instant),
+    Barring(Ticket, Instant),
+    /// With the era in which the directory had the marks.
+    Confirming(Option<Era>, Confirmation),
+}
+
+/// Gives the directory the ledger's removals and [marks](crate::machine::bar_mirror), and confirms
+/// them. Afterwards the ledger has every record that the directory took without knowing of them.
+pub struct Securing(Stage);
+
+impl Securing {
+    pub fn begin(services: &mut Services, turn: &Turn) -> Securing {
+        Securing(Stage::Recording(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT)))
+    }
+
+    pub fn step(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<(), Refusal>> {
+        loop {
+            let Services { inventory, reconciler, bars, .. } = services;
+            let has_left = inventory.ledger().has_left();
+            self.0 = match &mut self.0 {
+                &mut Stage::Recording(ticket, deadline) => {
+                    if let Err(error) = reconciler.outcome(ticket, deadline, turn)? {
+                        return Some(Err(Refusal::Directory(error)));
+                    }
+                    Stage::Barring(bars.ticket(), turn.after(DIRECTORY_TIMEOUT))
+                }
+                &mut Stage::Barring(ticket, deadline) => match bars.outcome(ticket) {
+                    outcome if outcome == Some(true) || has_left => {
+                        let era = bars.era();
+                        Stage::Confirming(
+                            era,
+                            Confirmation::begin(Needed::Everything, services, turn),
+                        )
+                    }
+                    _ if turn.has_reached(deadline) => {
+                        let silence = "it has not answered in time".into();
+                        return Some(Err(Refusal::Directory(DirectoryError::Unavailable(silence))));
+                    }
+                    Some(_) => Stage::Barring(bars.ticket(), deadline),
+                    None => return None,
+                },
+                Stage::Confirming(era, confirmation) => match confirmation.step(services, turn)? {
+                    Ok(()) if !has_left && Some(services.reconciler.numbering().0) != *era => {
+                        Securing::begin(services, turn).0
+                    }
+                    outcome => return Some(outcome),
+                },
+            };
+        }
     }
 }

@@ -7,25 +7,21 @@
 //! 3. The directory is given it, encrypted.
 //! 4. It is [confirmed](super::confirmation), and the curator is told.
 //!
-//! A new deposit's context takes the first two steps before its file is kept. So even a deposit that
-//! got no receipt never appears without its context.
+//! A new deposit's record [carries](super::record_terms) its context, which only has to be confirmed.
 
 use std::time::Instant;
 
 use context::DepositContext;
 use directory::Era;
 use library::Digest;
-use spectra::shorten;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use super::context_choice::{Choice, choose, refuse_gone, to_outrank};
 use super::removal::digest_named;
 use crate::machine::contexts::VersionedContext;
 use crate::machine::contexts::versions::{Basis, copied};
-use crate::machine::inheritance::{inherit, line_from};
 use crate::machine::inventory::Inventory;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
-use crate::machine::line_marks::LineMark;
 use crate::machine::protocol::{ContextOf, Response};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -61,8 +57,7 @@ pub struct ContextChange {
     context: DepositContext,
     /// Two nodes had this before the latest hearing began.
     secured: Basis,
-    /// Nothing if there is no context to give.
-    stage: Option<Stage>,
+    stage: Stage,
     /// The deposit, once a correction of it is in the ledger.
     corrected: Option<Digest>,
 }
@@ -76,12 +71,7 @@ impl ContextChange {
     ) -> ContextChange {
         let epoch = Some(services.inventory.ledger().contexts().epoch());
         let epoch = epoch.filter(|&it| it == copied(it)).unwrap_or_default();
-        // If the node is wrong about that, the replacement inherits before it is published.
-        let has_none = matches!(subject, ContextOf::Replacement { new, ref emptied, .. }
-            if emptied.is_empty()
-                && matches!(choose(&subject, new, &context, &services.inventory), Ok(Choice::Nothing)));
-        let stage =
-            (!has_none).then(|| Stage::hearing(services.reconciler.ticket(), services, turn));
+        let stage = Stage::hearing(services.reconciler.ticket(), services, turn);
         let secured = Basis { epoch, ..Basis::default() };
         ContextChange { subject, context, secured, stage, corrected: None }
     }
@@ -106,7 +96,7 @@ impl ContextChange {
     fn may_last(&self, refusal: &Refusal, inventory: &Inventory) -> bool {
         self.corrected.is_some_and(|digest| match refusal {
             Refusal::ContextMoved(..) | Refusal::Withdrawn | Refusal::Retired(_) => {
-                line_from(digest, inventory).len() > 1
+                inventory.chains().replacements(digest).next().is_some()
             }
             Refusal::ContextChanged(present) => present.context.as_ref() == Some(&self.context),
             _ => false,
@@ -119,7 +109,7 @@ impl ContextChange {
         turn: &mut Turn,
     ) -> Result<Option<DepositContext>, Refusal> {
         loop {
-            let Some(stage) = &mut self.stage else { return Ok(Some(DepositContext::default())) };
+            let stage = &mut self.stage;
             if let Stage::Copying { new, .. }
             | Stage::Recording(new, _)
             | Stage::Confirming(new, ..) = stage
@@ -141,7 +131,10 @@ impl ContextChange {
                         Some(true) | None if !is_late => return Ok(None),
                         _ => return Err(Refusal::NoPeer),
                     }
-                    self.stage = self.enter(read, services, turn)?;
+                    let Some(stage) = self.enter(read, services, turn)? else {
+                        return Ok(Some(DepositContext::default()));
+                    };
+                    self.stage = stage;
                     continue;
                 }
                 &mut Stage::Securing(Basis { epoch, known }, read, copies) => {
@@ -159,7 +152,7 @@ impl ContextChange {
                         return Ok(None);
                     }
                     if *is_own {
-                        let highest = to_outrank(&self.subject, new.digest, inventory);
+                        let highest = to_outrank(new.digest, inventory);
                         if highest > new.version && highest != copied(new.version) {
                             *stage = Stage::hearing(reconciler.ticket(), services, turn);
                             continue;
@@ -167,9 +160,7 @@ impl ContextChange {
                         new.version = copied(new.version);
                         inventory.ledger_mut().take_context(new);
                     }
-                    if inventory.ledger().number_of(&new.digest).is_none() {
-                        return Ok(Some(new.context.clone()));
-                    }
+                    inventory.ledger().number_of(&new.digest).ok_or(Refusal::NotReconciled)?;
                     mirror.write(new.digest);
                     Stage::Recording(new.clone(), turn.after(DIRECTORY_TIMEOUT))
                 }
@@ -212,35 +203,27 @@ impl ContextChange {
         turn: &Turn,
     ) -> Result<Option<Stage>, Refusal> {
         let digest = match self.subject {
-            ContextOf::Upload(digest) | ContextOf::Replacement { new: digest, .. } => digest,
+            ContextOf::Upload(digest) => digest,
             ContextOf::Deposit(name, _) => digest_named(name, services)?,
         };
         let Services { inventory, saver, peers, reconciler, .. } = services;
-        let choice = choose(&self.subject, digest, &self.context, inventory)?;
+        let choice = choose(&self.subject, digest, inventory)?;
         let ledger = inventory.ledger_mut();
         let mut copy =
             |ledger: &_| LedgerCopies::begin(Needed::Contexts, ledger, saver, peers, turn);
         let (is_own, new) = match choice {
-            Choice::Nothing => return Ok(None),
-            Choice::Keep(held) => (held.context == self.context, held),
-            Choice::Inherit { old, source } => {
-                inherit(digest, old, source, ledger);
-                let Some(inherited) = ledger.contexts().get(&digest) else { return Ok(None) };
-                (false, inherited.clone())
-            }
-            Choice::Write(context, known) => {
+            Choice::Keep(None) => return Ok(None),
+            Choice::Keep(Some(held)) => (held.context == self.context, held),
+            Choice::Write(known) => {
                 let epoch = ledger.contexts().epoch_after(reconciler.starts());
                 let basis = Basis { epoch, known };
                 if !basis.is_secured_by(self.secured) {
                     ledger.take_context(&VersionedContext::of_epoch(epoch));
                     return Ok(Some(Stage::Securing(basis, read, copy(ledger))));
                 }
-                if let ContextOf::Replacement { old, .. } = &self.subject {
-                    ledger.mark(LineMark::Inherits(digest, shorten(old)));
-                }
                 self.corrected = matches!(self.subject, ContextOf::Deposit(..)).then_some(digest);
                 let version = ledger.contexts().next_version(basis);
-                (true, VersionedContext { digest, version, context })
+                (true, VersionedContext { digest, version, context: self.context.clone() })
             }
         };
         ledger.take_context(&new);

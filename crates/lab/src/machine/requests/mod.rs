@@ -4,14 +4,14 @@
 pub mod admission;
 mod adoption;
 mod catch_up;
-mod closing;
 pub mod commit;
 pub mod comparison;
-mod confirmation;
+pub mod confirmation;
 pub mod context_change;
 mod context_choice;
-mod keeping;
+mod discarding;
 pub mod policy_change;
+mod record_terms;
 mod removal;
 mod settlement;
 
@@ -21,24 +21,19 @@ use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
 use self::context_change::ContextChange;
-use self::keeping::Keeping;
+use self::discarding::Discarding;
 use self::policy_change::{PolicyCatchUp, PolicyChange, PolicyRecording};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
-use super::line_keeper::mean_to_replace;
 use super::protocol::{Action, Request, RequestId, Response};
-use super::refusal::Refusal;
-use super::rounds::Ticket;
 use super::services::Services;
 use super::turn::Turn;
 
 enum Progress {
     Admission(Admission),
     Adoption(Adoption),
-    Marking(Ticket),
-    Refused(Refusal),
-    Keeping(Keeping),
-    Commit(Commit),
+    Commit(Box<Commit>),
+    Discarding(Discarding),
     CatchUp(CatchUp),
     Removal(Removal),
     Settling(Settling),
@@ -63,20 +58,13 @@ impl Requests {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::Adopt => Progress::Adoption(Adoption::Admitting(Admission::begin(turn))),
-            Request::MeanToReplace(digest, replaces, seen) => {
-                let lines = services.inventory.lines();
-                let kept = lines.kept_unseen(digest, replaces, seen);
-                let refusal = kept.map(|old| Refusal::KeptSince(old.number));
-                match refusal.or(lines.refuse_passed_over(digest).err()) {
-                    Some(refusal) => Progress::Refused(refusal),
-                    None => {
-                        mean_to_replace(digest, replaces, &mut services.inventory);
-                        Progress::Marking(services.saver.ticket(services.inventory.ledger()))
-                    }
-                }
+            Request::Keep(digest) => {
+                Progress::Removal(Removal::begin(Removed::Replacements(digest), services, turn))
             }
-            Request::Keep(digest) => Progress::Keeping(Keeping::begin(digest, services, turn)),
-            Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
+            Request::Deposit(submission) => {
+                Progress::Commit(Box::new(Commit::new(submission, true)))
+            }
+            Request::Discard(digest) => Progress::Discarding(Discarding::begin(digest, turn)),
             Request::CatchUp => Progress::CatchUp(CatchUp::begin(services, turn)),
             Request::Withdraw(deposit) => {
                 Progress::Removal(Removal::begin(Removed::Deposit(deposit), services, turn))
@@ -112,7 +100,7 @@ impl Requests {
 
     pub fn commits(&mut self) -> impl Iterator<Item = &mut Commit> {
         self.0.iter_mut().filter_map(|(_, progress)| match progress {
-            Progress::Commit(commit) => Some(commit),
+            Progress::Commit(commit) => Some(&mut **commit),
             _ => None,
         })
     }
@@ -124,13 +112,10 @@ impl Requests {
             let outcome = match progress {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
                 Progress::Adoption(adoption) => adoption.step(is_open, services, turn),
-                Progress::Marking(saved) => (services.saver.outcome(*saved))
-                    .map(|is_saved| is_saved.then_some(Response::Done).ok_or(Refusal::MarkUnsaved)),
-                Progress::Refused(refusal) => Some(Err(refusal.clone())),
-                Progress::Keeping(keeping) => keeping.step(services, turn).map(done),
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))
                 }
+                Progress::Discarding(discarding) => discarding.step(services, turn).map(done),
                 Progress::CatchUp(catch_up) => catch_up.step(services, turn),
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
                 Progress::Settling(settling) => settling.step(services, turn).map(done),

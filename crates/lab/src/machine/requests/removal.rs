@@ -1,30 +1,28 @@
-//! Taking a deposit back, and leaving the mesh. Both may be repeated. The steps:
+//! Taking a deposit back, keeping one, and leaving the mesh. All may be repeated. The steps:
 //!
 //! 1. The directory is read, so that the curator's number means here what it means there.
-//! 2. The removal enters the ledger, by digest. From then on it takes effect whatever happens.
-//! 3. The directory is given it, as it is given all that it lacks, and gateways keep to it.
-//!    It is also given [the digests and the marks](crate::machine::bar_mirror).
-//! 4. It is [confirmed](super::confirmation). That needs a second node
-//!    even if its port refuses connections, since a firewall does so too for a node that runs.
-//! 5. If that shows a replacement which was recorded meanwhile, the steps are repeated for it.
-//! 6. The line is marked as ended, against replacements that a restore has hidden. The curator is
-//!    told only when that mark is as safe as the others.
+//! 2. The removal enters the ledger, by digest, and the links of its [chain](crate::machine::chains)
+//!    are closed. From then on it takes effect whatever happens.
+//! 3. That is [secured](Securing). It needs a second node even if its port refuses connections,
+//!    since a firewall does so too for a node that runs.
+//! 4. If that shows a replacement which was recorded meanwhile, the curator is refused. The
+//!    deposit is then searched until that one is.
+//! 5. The links are ended, and the curator is told when that is secured too.
 //!
 //! Each node erases a withdrawn deposit by itself. The files of a lab that leaves stay: they are
 //! its operator's to keep or delete.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
-use directory::DirectoryError;
 use library::Digest;
+use spectra::ShortDigest;
 
-use super::closing::{
-    end_line, has_unrecorded_part, refuse_replaced, stop_late_replacements, withdraw_deposit,
-    withdraw_line,
-};
-use super::commit::refuse_removed;
-use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
-use crate::machine::ledger_copies::Needed;
+use super::confirmation::{DIRECTORY_TIMEOUT, Securing};
+use crate::machine::chains::{is_live, refuse_removed};
+use crate::machine::inventory::Inventory;
+use crate::machine::line_marks::{LineMark, Topic, note_of};
+use crate::machine::links::{close_run, end, links_to_end};
 use crate::machine::protocol::DepositName;
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -33,34 +31,32 @@ use crate::machine::turn::Turn;
 
 enum Stage {
     Reading(Ticket, Instant),
-    Recording(Ticket, Instant),
-    Barring(Ticket, Instant),
-    Confirming(Confirmation),
+    /// The deposit was gone before. A revival may be under way, with a link that only a peer knows
+    /// to be the open one. So that is closed only afterwards.
+    Hearing(Digest, Securing),
+    Closing(Digest, Vec<ShortDigest>, Securing),
+    Confirming(Securing),
 }
 
 #[derive(Clone, Copy)]
 pub enum Removed {
     Deposit(DepositName),
-    /// It may have no number.
+    /// With all that has replaced it. It may have no number.
     File(Digest),
+    /// Those of this deposit that have no number yet. The deposit itself stays.
+    Replacements(Digest),
     Lab,
 }
 
 pub struct Removal {
     removed: Removed,
-    /// The file that has been withdrawn, from step 2 on.
-    digest: Option<Digest>,
-    /// It was withdrawn or retired before, so a revival may be under way.
-    is_repeat: bool,
-    /// It has come to step 6.
-    has_ended: bool,
     stage: Stage,
 }
 
 impl Removal {
     pub fn begin(removed: Removed, services: &mut Services, turn: &Turn) -> Removal {
         let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
-        Removal { removed, digest: None, is_repeat: false, has_ended: false, stage }
+        Removal { removed, stage }
     }
 
     pub fn step(
@@ -72,98 +68,100 @@ impl Removal {
             return Some(Err(Refusal::Left));
         }
         loop {
-            self.stage = match &mut self.stage {
-                Stage::Reading(ticket, deadline) => {
-                    let read = services.reconciler.outcome(*ticket, *deadline, turn)?;
-                    let entered =
-                        read.map_err(Refusal::NotRecorded).and_then(|()| self.enter(services));
-                    if entered.is_err() {
-                        return Some(entered);
-                    }
-                    Stage::Recording(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
-                }
-                Stage::Recording(ticket, deadline) => {
-                    if let Err(error) = services.reconciler.outcome(*ticket, *deadline, turn)? {
-                        return Some(Err(Refusal::NotRecorded(error)));
-                    }
-                    match self.removed {
-                        Removed::Lab => Stage::Confirming(Confirmation::begin(
-                            Needed::Everything,
-                            services,
-                            turn,
-                        )),
-                        _ => Stage::Barring(services.bars.ticket(), turn.after(DIRECTORY_TIMEOUT)),
-                    }
-                }
-                &mut Stage::Barring(ticket, deadline) => match services.bars.outcome(ticket) {
-                    Some(true) => {
-                        Stage::Confirming(Confirmation::begin(Needed::Everything, services, turn))
-                    }
-                    _ if turn.has_reached(deadline) => {
-                        let silence =
-                            DirectoryError::Unavailable("it has not answered in time".into());
-                        return Some(Err(Refusal::NotRecorded(silence)));
-                    }
-                    Some(false) => Stage::Barring(services.bars.ticket(), deadline),
-                    None => return None,
-                },
-                Stage::Confirming(confirmation) => {
-                    let outcome = confirmation.step(services, turn)?.map_err(reworded);
-                    match outcome.and_then(|()| self.is_line_gone(services)) {
-                        Ok(false) => {}
-                        outcome => return Some(outcome.map(drop)),
-                    }
-                    Stage::Recording(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
-                }
+            let outcome = match &mut self.stage {
+                Stage::Reading(ticket, deadline) => services
+                    .reconciler
+                    .outcome(*ticket, *deadline, turn)?
+                    .map_err(Refusal::Directory),
+                Stage::Hearing(_, securing)
+                | Stage::Closing(.., securing)
+                | Stage::Confirming(securing) => securing.step(services, turn)?,
             };
+            match outcome.map_err(reworded).and_then(|()| self.next_stage(services, turn)) {
+                Ok(Some(stage)) => self.stage = stage,
+                outcome => return Some(outcome.map(drop)),
+            }
         }
     }
 
-    fn is_line_gone(&mut self, services: &mut Services) -> Result<bool, Refusal> {
-        let (Some(digest), inventory) = (self.digest, &mut services.inventory) else {
-            return Ok(true);
+    fn next_stage(&self, services: &mut Services, turn: &Turn) -> Result<Option<Stage>, Refusal> {
+        let digest = match (&self.stage, self.removed) {
+            (Stage::Confirming(_), _) => return Ok(None),
+            (Stage::Reading(..), Removed::Lab) => {
+                services.inventory.leave();
+                return Ok(Some(Stage::Confirming(Securing::begin(services, turn))));
+            }
+            (Stage::Reading(..), Removed::Deposit(name)) => digest_named(name, services)?,
+            (Stage::Reading(..), Removed::File(digest) | Removed::Replacements(digest))
+            | (&Stage::Hearing(digest, _), _) => digest,
+            (Stage::Closing(digest, links, _), removed) => {
+                let chains = services.inventory.chains();
+                let is_left = |it: &&_| is_live(it, services.inventory.ledger());
+                let is_file = matches!(removed, Removed::File(_));
+                if !is_file || !chains.later(*digest).iter().any(is_left) {
+                    self.refuse_replaced(*digest, &services.inventory)?;
+                    end(links, &mut services.inventory);
+                    return Ok(Some(Stage::Confirming(Securing::begin(services, turn))));
+                }
+                *digest
+            }
         };
-        match (refuse_replaced(digest, inventory), self.removed) {
-            (Err(_), Removed::File(_)) => withdraw_line(digest, inventory),
-            (outcome, _) => outcome?,
+        let inventory = &mut services.inventory;
+        let was_gone = refuse_removed(&digest, inventory.ledger()).is_err();
+        let files = self.enter(digest, inventory)?;
+        if was_gone && matches!(self.stage, Stage::Reading(..)) {
+            return Ok(Some(Stage::Hearing(digest, Securing::begin(services, turn))));
         }
-        // A revival may overrule a withdrawal of which this node had not heard in step 2.
-        if std::mem::take(&mut self.is_repeat) {
-            withdraw_line(digest, inventory);
-            return Ok(false);
+        match self.removed {
+            Removed::Replacements(_) => keep(digest, inventory),
+            _ => close_run(&files, inventory),
         }
-        stop_late_replacements(digest, inventory);
-        if has_unrecorded_part(digest, inventory) {
-            return Ok(false);
-        }
-        refuse_replaced(digest, inventory)?;
-        // A revival by 0.3.0 has the name of a plain replacement.
-        if std::mem::replace(&mut self.has_ended, true) || services.peers.has_one_of_030() {
-            return Ok(true);
-        }
-        end_line(digest, inventory);
-        Ok(false)
+        let links = links_to_end(&files, inventory);
+        Ok(Some(Stage::Closing(digest, links, Securing::begin(services, turn))))
     }
 
-    fn enter(&mut self, services: &mut Services) -> Result<(), Refusal> {
+    /// Returns the files whose replacements must be called off.
+    fn enter(&self, digest: Digest, inventory: &mut Inventory) -> Result<Vec<Digest>, Refusal> {
+        let (ledger, chains) = (inventory.ledger(), inventory.chains());
+        let mut gone = chains.earlier(digest);
         match self.removed {
-            Removed::Deposit(name) => {
-                let digest = digest_named(name, services)?;
-                self.is_repeat = refuse_removed(&digest, services.inventory.ledger()).is_err();
-                withdraw_deposit(digest, &mut services.inventory)?;
-                self.digest = Some(digest);
-                tracing::info!(deposit = name.number, "withdrawing a deposit");
+            Removed::Replacements(_) => {
+                return self.refuse_replaced(digest, inventory).map(|()| vec![digest]);
             }
-            Removed::File(digest) => {
-                self.is_repeat = refuse_removed(&digest, services.inventory.ledger()).is_err();
-                withdraw_line(digest, &mut services.inventory);
-                self.digest = Some(digest);
-                tracing::info!(digest = library::hex(&digest), "withdrawing a file");
-            }
-            Removed::Lab => _ = services.inventory.leave(),
+            Removed::File(_) => gone.extend(chains.later(digest)),
+            // An earlier release may have left it searched beside another, and it can go alone.
+            _ if refuse_removed(&digest, ledger).is_ok() && chains.heir(digest).is_none() => {}
+            _ => self.refuse_replaced(digest, inventory)?,
         }
-        Ok(())
+        gone.extend(chains.same_run(digest).into_iter().filter(|it| !is_live(it, ledger)));
+        let files = BTreeSet::from_iter(gone.iter().map(|it| it.digest).chain([digest]));
+        tracing::info!(digest = library::hex(&digest), "withdrawing a deposit");
+        files.iter().for_each(|file| _ = inventory.withdraw(*file));
+        Ok(files.into_iter().collect())
     }
+
+    /// A replacement is not withdrawn by its predecessor's number, because a curator who repeats an
+    /// old withdrawal may have published it on purpose.
+    fn refuse_replaced(&self, digest: Digest, inventory: &Inventory) -> Result<(), Refusal> {
+        let (ledger, chains) = (inventory.ledger(), inventory.chains());
+        if let Removed::Replacements(_) = self.removed {
+            return chains.heir(digest).map_or(Ok(()), |_| Err(Refusal::BeingReplaced));
+        }
+        let (earlier, later) = (chains.earlier(digest), chains.later(digest));
+        let others = chains.same_run(digest).into_iter().filter(|it| !earlier.contains(it));
+        match others.filter(|it| is_live(it, ledger)).max_by_key(|it| it.number) {
+            None => Ok(()),
+            Some(it) if later.contains(&it) => Err(Refusal::Replaced(it.number, it.digest)),
+            Some(it) => Err(Refusal::RivalStays(it.number, it.digest)),
+        }
+    }
+}
+
+/// The note counts for [`api::Removals::kept`].
+fn keep(digest: Digest, inventory: &mut Inventory) {
+    let link = inventory.chains().open_link(digest);
+    inventory.ledger_mut().mark(LineMark::Closed(link));
+    inventory.ledger_mut().note(Topic::Kept(digest), note_of(blake3::hash(&link).as_bytes()));
 }
 
 /// To be called after a read of the directory.

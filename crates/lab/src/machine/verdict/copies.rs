@@ -12,8 +12,8 @@ use library::{Digest, Likeness};
 use spectra::Provenance;
 
 use super::{Doubt, Objection, Sender, Upload, Verdict};
+use crate::machine::chains::is_live;
 use crate::machine::inventory::Inventory;
-use crate::machine::lines::is_live;
 use crate::machine::refusal::Refusal;
 
 /// Fewer could name another deposit by chance.
@@ -210,11 +210,11 @@ impl Judge<'_> {
     }
 
     fn is_replaced(&self, digest: &Digest) -> bool {
-        self.inventory.lines().replacements(*digest).next().is_some()
+        self.inventory.chains().replacements(*digest).next().is_some()
     }
 
     fn first_reading(&self, digest: Digest) -> Digest {
-        let earlier = |it: &&RecordedDeposit| self.inventory.lines().predecessor(it);
+        let earlier = |it: &&RecordedDeposit| self.inventory.chains().predecessor(it);
         // After a dispute, two records may name each other.
         let readings = std::iter::successors(self.record(&digest), earlier).take(u16::MAX.into());
         readings.last().map_or(digest, |it| it.digest)
@@ -238,7 +238,7 @@ impl Judge<'_> {
         let (ledger, answer) = (self.inventory.ledger(), &self.upload.answer);
         let record = ledger.record(number).filter(|_| !answer.beside.contains(&number));
         let record = record.ok_or(Objection::NotOfTheseFiles(number))?;
-        let heir = self.inventory.lines().searched_instead_of(record.digest).map(|it| it.number);
+        let heir = self.inventory.chains().searched_instead_of(record.digest).map(|it| it.number);
         if let Some(new) = heir.max().filter(|_| !is_live(record, ledger)) {
             return Err(Objection::Replaced { old: number, new });
         }

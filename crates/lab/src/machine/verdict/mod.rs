@@ -47,6 +47,17 @@ pub struct Evidence {
     pub has_same_entries: bool,
     /// The readers of an earlier release would give the entries of its missing file.
     pub had_same_entries: bool,
+    /// That of a file without a number.
+    pub link: Link,
+}
+
+/// What a file would replace if it got a number now.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Link {
+    #[default]
+    None,
+    OpenTo(u32),
+    Closed,
 }
 
 #[derive(Debug, PartialEq)]
@@ -63,8 +74,8 @@ pub enum Verdict {
         replaced: Option<Digest>,
         waived: Vec<Digest>,
     },
-    /// An earlier upload of these files must get its number. Then the upload is judged again.
-    FinishFirst,
+    /// An earlier upload of these files has no number, and must go. Then the upload is judged again.
+    DiscardFirst,
     Ask(Doubt),
     Refuse(Objection),
 }
@@ -99,8 +110,6 @@ pub enum Objection {
     AfterAnother,
     /// That deposit may be a later reading than the upload.
     Overtaken(u32),
-    /// These files lost a race, and come back only in place of that deposit.
-    Outrun(u32),
 }
 
 pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> Verdict {
@@ -109,15 +118,6 @@ pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> 
         Some(Replace::Deposit(number)) => Some(number),
         _ => None,
     };
-    if let Some(winner) = &found.winner
-        && answer.replace.is_some()
-        && found.removal == Some(Refusal::Withdrawn)
-    {
-        return match named == Some(winner.number) {
-            true => Verdict::Compare(Some(winner.digest)),
-            false => Verdict::Refuse(Objection::Outrun(winner.number)),
-        };
-    }
     if let Some((number, record)) = named.zip(found.record.as_ref())
         && number != record.number
         && named != found.replaced
@@ -148,12 +148,17 @@ pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> 
     if !found.is_known {
         return Verdict::Compare(None);
     }
-    let Evidence { is_held, has_same_entries: is_same, had_same_entries: was_same } = evidence;
+    let Evidence { is_held, has_same_entries: is_same, had_same_entries: was_same, link } =
+        evidence;
+    let is_meant_alike = match link {
+        Link::None => named.is_none(),
+        Link::OpenTo(old) => answer.replace.is_some() && named.is_none_or(|it| it == old),
+        Link::Closed => false,
+    };
     match (recorded.is_some(), is_held, is_same) {
         // The earlier upload has just been found damaged, so the files are unknown next time.
         (false, false, _) => Verdict::Refuse(Objection::AfterAnother),
-        // Only its record shows whether it replaces the deposit that is named now.
-        (false, true, _) if !is_same || named.is_some() => Verdict::FinishFirst,
+        (false, true, _) if !is_same || !is_meant_alike => Verdict::DiscardFirst,
         (_, true, true) => Verdict::Same,
         _ if found.is_in_doubt => Verdict::Refuse(Objection::Refusal(Refusal::NotReconciled)),
         (_, false, true) => Verdict::Restores,

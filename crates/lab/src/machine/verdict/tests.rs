@@ -10,14 +10,14 @@ fn record(number: u32) -> RecordedDeposit {
     RecordedDeposit { number, digest, name, reading: Reading::new(1, CONVERTED) }
 }
 
-fn verdict(replace: Option<Replace>, found: &Recognised, has_same_entries: bool) -> Verdict {
+fn upload(replace: Option<Replace>) -> Upload {
     let answer = Answer { replace, ..Answer::default() };
-    let upload = Upload { answer, sender: Sender::Command, provenance: CONVERTED, origin: None };
-    judge_upload(
-        &upload,
-        found,
-        Evidence { is_held: true, has_same_entries, ..Evidence::default() },
-    )
+    Upload { answer, sender: Sender::Command, provenance: CONVERTED, origin: None }
+}
+
+fn verdict(replace: Option<Replace>, found: &Recognised, has_same_entries: bool) -> Verdict {
+    let evidence = Evidence { is_held: true, has_same_entries, ..Evidence::default() };
+    judge_upload(&upload(replace), found, evidence)
 }
 
 fn recognised(record: Option<RecordedDeposit>) -> Recognised {
@@ -28,7 +28,6 @@ fn recognised(record: Option<RecordedDeposit>) -> Recognised {
         record,
         replaced: None,
         replaced_by: None,
-        winner: None,
         removal: None,
         is_lost: false,
         is_in_doubt: false,
@@ -41,7 +40,7 @@ fn recognised(record: Option<RecordedDeposit>) -> Recognised {
 fn an_earlier_upload_with_other_entries_is_never_confirmed() {
     let (unnumbered, recorded) = (recognised(None), recognised(Some(record(1))));
     for replace in [None, Some(Replace::Known)] {
-        assert_eq!(verdict(replace, &unnumbered, false), Verdict::FinishFirst);
+        assert_eq!(verdict(replace, &unnumbered, false), Verdict::DiscardFirst);
         assert_eq!(verdict(replace, &unnumbered, true), Verdict::Same);
     }
     assert_eq!(verdict(None, &recorded, false), Verdict::Ask(Doubt::OtherFlags));
@@ -49,15 +48,20 @@ fn an_earlier_upload_with_other_entries_is_never_confirmed() {
 }
 
 #[test]
-fn the_loser_of_a_race_replaces_the_winner_only_by_its_number() {
-    let (winner, removal) = (Some(record(2)), Some(Refusal::Withdrawn));
-    let found = Recognised { winner, removal, bytes: [7; 16], ..recognised(Some(record(3))) };
-    let judge = |replace| verdict(replace, &found, false);
-    assert_eq!(judge(Some(Replace::Deposit(2))), Verdict::Compare(Some([2; 32])));
-    for other in [Replace::Known, Replace::Deposit(1), Replace::Deposit(3)] {
-        assert_eq!(judge(Some(other)), Verdict::Refuse(Objection::Outrun(2)));
+fn an_earlier_replacement_is_numbered_only_for_an_upload_that_asks_for_the_same() {
+    let judge = |replace, link| {
+        let evidence =
+            Evidence { is_held: true, has_same_entries: true, link, ..Default::default() };
+        judge_upload(&upload(replace), &recognised(None), evidence)
+    };
+    for replace in [Replace::Known, Replace::Deposit(1)] {
+        assert_eq!(judge(Some(replace), Link::OpenTo(1)), Verdict::Same);
+        assert_eq!(judge(Some(replace), Link::Closed), Verdict::DiscardFirst);
     }
-    assert_eq!(judge(None), Verdict::Refuse(Objection::Withdrawn(3)));
+    assert_eq!(judge(None, Link::OpenTo(1)), Verdict::DiscardFirst);
+    for link in [Link::None, Link::OpenTo(2)] {
+        assert_eq!(judge(Some(Replace::Deposit(1)), link), Verdict::DiscardFirst);
+    }
 }
 
 #[test]

@@ -1,0 +1,34 @@
+//! Closing and ending the links of a [chain](super::chains).
+
+use library::Digest;
+use spectra::{ShortDigest, shorten};
+
+use super::inventory::Inventory;
+use super::line_marks::LineMark;
+
+/// Calls off the replacements of these files that are under way, also at a node of 0.4.0.
+pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
+    for &digest in files {
+        let chains = inventory.chains();
+        let earlier = Some(shorten(&digest)).filter(|&it| chains.user_of(it).is_none());
+        for link in [chains.open_link(digest)].into_iter().chain(earlier) {
+            inventory.ledger_mut().mark(LineMark::Closed(link));
+        }
+    }
+}
+
+/// The links to these files that are closed and not ended.
+pub fn links_to_end(files: &[Digest], inventory: &Inventory) -> Vec<ShortDigest> {
+    let chains = inventory.chains();
+    let links = files.iter().flat_map(|&it| chains.links_to(it).chain([shorten(&it)]));
+    links.filter(|&it| chains.is_closed(it) && !chains.is_ended(it)).collect()
+}
+
+/// For links whose closing has just been secured.
+pub fn end(links: &[ShortDigest], inventory: &mut Inventory) {
+    for &link in links {
+        if inventory.chains().user_of(link).is_none() {
+            inventory.ledger_mut().mark(LineMark::Ended(link));
+        }
+    }
+}

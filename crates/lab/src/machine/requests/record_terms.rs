@@ -1,0 +1,77 @@
+//! What goes to the directory with a [`Submission`].
+
+use directory::{CommitCondition, ContextVersion, NewDeposit, RecordedDeposit};
+
+use crate::machine::contexts::VersionedContext;
+use crate::machine::contexts::versions::Basis;
+use crate::machine::refusal::Refusal;
+use crate::machine::services::Services;
+use crate::machine::submission::{GivenContext, LedgerState, Submission};
+
+impl LedgerState {
+    pub(in crate::machine) fn of(services: &Services) -> LedgerState {
+        let (ledger, era) = (services.inventory.ledger(), services.reconciler.era());
+        LedgerState { era, records: ledger.count(), retired: ledger.retired().len() as u32 }
+    }
+}
+
+impl Submission {
+    pub(super) fn record(&self, number: u32) -> RecordedDeposit {
+        let NewDeposit { digest, name, reading, .. } = &self.deposit;
+        RecordedDeposit { number, digest: *digest, name: name.clone(), reading: *reading }
+    }
+
+    pub(super) fn is_replacement(&self) -> bool {
+        self.deposit.reading.provenance.replaces.is_some()
+    }
+
+    /// The caller has just held a replacement against its chain.
+    pub(super) fn condition(
+        &self,
+        services: &Services,
+    ) -> Result<Option<CommitCondition>, Refusal> {
+        let now = LedgerState::of(services);
+        let LedgerState { era, records, retired } = self.judged_at.unwrap_or(now);
+        let records = (self.is_compared || self.is_replacement()).then_some(records);
+        match services.has_commits() {
+            true if era != now.era => Err(Refusal::Outdated),
+            has_commits => Ok(has_commits.then_some(CommitCondition { retired, records })),
+        }
+    }
+
+    /// Its version is that of the replaced deposit if it is inherited whole, and otherwise higher. So a
+    /// correction that is confirmed meanwhile [wins](crate::machine::chain_upkeep).
+    pub(super) fn context_to_record(
+        &self,
+        services: &Services,
+    ) -> Result<Option<VersionedContext>, Refusal> {
+        let (ledger, digest) = (services.inventory.ledger(), self.deposit.digest);
+        let (contexts, none) = (ledger.contexts(), GivenContext::default());
+        if let (None, Some(held)) = (&self.context, contexts.get(&digest)) {
+            return Ok(Some(held.clone()));
+        }
+        let GivenContext { context, not_inherited } = self.context.as_ref().unwrap_or(&none);
+        let link = self.deposit.reading.provenance.replaces;
+        let old = link.and_then(|it| services.inventory.chains().named_by(digest, it));
+        let old = old.map(|it| it.digest).filter(|it| !ledger.is_withdrawn(it));
+        let (own, olds) = (contexts.known(&digest), old.and_then(|it| contexts.known(&it)));
+        let context = match old.filter(|_| context.is_empty() && olds.is_some()) {
+            None if context.is_empty() && own.is_none() => return Ok(None),
+            None => context.clone(),
+            Some(old) => {
+                let whole = contexts.latest(&old).ok_or(Refusal::ContextLost)?;
+                let left = whole.context.without(not_inherited);
+                if left == whole.context && own < olds {
+                    return Ok(Some(VersionedContext { digest, ..whole.clone() }));
+                }
+                left
+            }
+        };
+        let basis = Basis { known: own.max(olds).unwrap_or_default(), ..Basis::default() };
+        // Two uploads of one file may be under way at this node, and must not share a version.
+        let hash = blake3::hash(context.encoded().as_bytes());
+        let author = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        let version = ContextVersion { author, ..contexts.next_version(basis) };
+        Ok(Some(VersionedContext { digest, version, context }))
+    }
+}

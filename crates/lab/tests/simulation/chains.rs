@@ -1,0 +1,361 @@
+//! Curators replace runs, keep them, withdraw them and bring them back. They give up, go to another
+//! node and repeat themselves. All is judged by run, and by what they were told.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use directory::{DepositPage, extend_running_hash};
+use library::Digest;
+use rand::prelude::*;
+use search::Member;
+use spectra::{History, Provenance};
+use spectramesh_lab::machine::{DepositName, Fact, Refusal, Request, Response, Submission};
+
+use crate::files;
+use crate::world::{Host, NodeId, World, ms, trace};
+
+/// The first of a run's files. A run with an odd one was also written as the file 10 further on.
+const RUNS: [u8; 4] = [100, 101, 102, 103];
+
+#[derive(Default)]
+struct Run {
+    /// All that any upload of it was given.
+    digests: BTreeSet<Digest>,
+    /// How often the lab had lost promises at its latest receipt.
+    receipt: Option<u32>,
+    was_asked_to_withdraw: bool,
+    /// The runs of the nodes that are withdrawing it.
+    withdrawing: Vec<(NodeId, u64)>,
+    /// It was kept or retired, which calls off its replacements.
+    was_called_off: bool,
+    /// How many uploads have begun that were to bring it back.
+    revivals: u32,
+    /// How often the lab had lost promises when it was withdrawn, unless a revival has begun since.
+    withdrawal: Option<u32>,
+    /// The directory has shown it with no reading that is searched.
+    was_unsearched: Cell<bool>,
+}
+
+/// By lab and run. It is empty unless replacements are planned.
+#[derive(Default)]
+pub struct ChainModel(BTreeMap<(usize, u8), Run>);
+
+#[derive(Clone, Copy)]
+struct Upload {
+    digest: Digest,
+    provenance: Provenance,
+    replaced: Option<Digest>,
+    revives: bool,
+}
+
+impl Run {
+    /// How many of its readings a state of the lab has, and how many of those it searches.
+    fn readings_in(&self, deposits: &[Digest], retired: &[u32]) -> (usize, usize) {
+        let own = || (1..).zip(deposits).filter(|(_, digest)| self.digests.contains(*digest));
+        (own().count(), own().filter(|(number, _)| !retired.contains(number)).count())
+    }
+}
+
+impl ChainModel {
+    fn of(&self, lab: usize) -> impl Iterator<Item = (u8, &Run)> {
+        self.0.range((lab, 0)..=(lab, u8::MAX)).map(|((_, run), model)| (*run, model))
+    }
+
+    pub fn run_of(&self, lab: usize, digest: &Digest) -> Option<u8> {
+        self.of(lab).find(|(_, model)| model.digests.contains(digest)).map(|(run, _)| run)
+    }
+}
+
+impl World {
+    /// Each burst is about one run, so that its requests meet.
+    pub fn plan_chains(&mut self, length: Duration) {
+        if self.random.random() {
+            self.plan_contexts(length);
+        }
+        let withdrawals = *[0, 1, 2].choose(&mut self.random).unwrap();
+        for _ in 0..self.random.random_range(10..30) {
+            let mut time = length.mul_f64(self.random.random());
+            let run = *RUNS.choose(&mut self.random).unwrap();
+            for _ in 0..self.random.random_range(1..4) {
+                let node = self.random.random_range(0..self.nodes.len());
+                let choice = self.random.random_range(0..6 + withdrawals);
+                self.after(time, Host::Outside, move |world| {
+                    world.at_node(node, move |world, node| match choice {
+                        0..6 => world.send_run(node, run, choice == 0),
+                        _ => world.withdraw_run(node, run),
+                    });
+                });
+                time = length.min(time + ms(self.random.random_range(0..500)));
+            }
+        }
+    }
+
+    fn run_at(&mut self, node: NodeId, run: u8) -> &mut Run {
+        self.chains.0.entry((self.nodes[node].lab, run)).or_default()
+    }
+
+    /// As `deposit --replace` does, with other flags each time. One that `gives_up` leaves its file.
+    fn send_run(&mut self, node: NodeId, run: u8, gives_up: bool) {
+        let sources = files::digest(run + 10 * (run % 2) * self.random.random_range(0..2));
+        self.request(node, Request::Admit, move |world, admitted| {
+            let upload = admitted.ok().and_then(|_| world.choose_upload(node, run, sources));
+            let Some(upload @ Upload { digest, provenance, .. }) = upload else { return };
+            trace!(world, "curator: sends run {run} to node {node} as {}", files::name(&digest));
+            world.run_at(node, run).digests.insert(digest);
+            world.promises[world.nodes[node].lab].asked_to_withdraw.extend(upload.replaced);
+            world.allow_erasing(node, run);
+            world.contexts.note_upload(world.nodes[node].lab, digest, upload.replaced);
+            let parsing = ms(world.random.random_range(0..600));
+            world.after(parsing, Host::Node(node), move |world| {
+                world.store_file(node, (digest, provenance), move |world, is_stored| {
+                    if is_stored && !gives_up {
+                        world.commit_run(node, run, upload);
+                    }
+                });
+            });
+        });
+    }
+
+    /// A withdrawal may take each reading that was sent before it has ended. One that is called off
+    /// may go too, until it has a receipt.
+    fn allow_erasing(&mut self, node: NodeId, run: u8) {
+        let lab = self.nodes[node].lab;
+        let (model, promises) = (&self.chains.0[&(lab, run)], &mut self.promises[lab]);
+        if model.withdrawing.iter().any(|&(node, run)| self.nodes[node].run == run) {
+            promises.asked_to_withdraw.extend(&model.digests);
+        } else if model.was_called_off || model.was_asked_to_withdraw {
+            let has_none = |it: &&Digest| promises.receipts.iter().all(|receipt| receipt.1 != **it);
+            promises.contested.extend(Vec::from_iter(model.digests.iter().filter(has_none)));
+        }
+    }
+
+    fn choose_upload(&mut self, node: NodeId, run: u8, sources: Digest) -> Option<Upload> {
+        let model = self.chains.0.entry((self.nodes[node].lab, run)).or_default();
+        let (disk, running) = (&self.nodes[node].disk, &self.nodes[node].running);
+        let machine = &running.as_ref().unwrap().machine;
+        let found = machine.recognise(sources, None);
+        let again = |provenance| {
+            let replaced = machine.replaced_by_upload(found.digest, provenance).map(|it| it.digest);
+            Some(Upload { digest: found.digest, provenance, replaced, revives: false })
+        };
+        let replacing = |old: Digest, revival| {
+            let replaces = Some(machine.link_to(found.next, old, revival, None).ok()?);
+            let provenance = Provenance { replaces, ..Default::default() };
+            Some(Upload {
+                digest: found.next,
+                provenance,
+                replaced: Some(old),
+                revives: revival.is_some(),
+            })
+        };
+        match (&found.record, &found.removal) {
+            (Some(record), Some(Refusal::Withdrawn | Refusal::Retired(_)))
+                if run.is_multiple_of(2) && self.random.random() =>
+            {
+                (model.revivals, model.withdrawal) = (model.revivals + 1, None);
+                *self.tally.entry("revivals").or_default() += 1;
+                replacing(record.digest, Some(machine.revival_of(record.number)?.1))
+            }
+            (_, Some(_)) => None,
+            (Some(record), _) if self.random.random_bool(0.3) => again(record.reading.provenance),
+            (Some(record), _) => replacing(record.digest, None),
+            _ if found.is_known && self.random.random_bool(0.3) => {
+                self.request(node, Request::Discard(found.digest), |_, _| ());
+                None
+            }
+            _ if found.is_known => again(disk.files.get(&found.digest)?.provenance),
+            _ if model.digests.iter().all(|it| *it == sources) => again(Provenance::default()),
+            _ => {
+                let own = machine.records().filter(|it| model.digests.contains(&it.digest));
+                let is_live = |it: &Digest| {
+                    let latest = machine.recognise(*it, None);
+                    latest.digest == *it && latest.removal.is_none()
+                };
+                replacing(own.map(|it| it.digest).filter(is_live).last()?, None)
+            }
+        }
+    }
+
+    /// Half of the uploads that repeat a deposit first choose to keep it.
+    fn commit_run(&mut self, node: NodeId, run: u8, upload: Upload) {
+        let Some(running) = &self.nodes[node].running else { return };
+        if running.machine.record_of(&upload.digest).is_none() || self.random.random() {
+            return self.submit_run(node, run, upload);
+        }
+        self.run_at(node, run).was_called_off = true;
+        self.allow_erasing(node, run);
+        self.request(node, Request::Keep(upload.digest), move |world, outcome| {
+            if outcome.is_ok() {
+                world.count("deposits kept");
+                world.submit_run(node, run, upload);
+            }
+        });
+    }
+
+    fn submit_run(&mut self, node: NodeId, run: u8, upload: Upload) {
+        let Upload { digest, provenance, replaced, revives } = upload;
+        let submission =
+            Submission { revives, ..Submission::of(files::describe_as(digest, provenance)) };
+        let inherits = replaced.filter(|_| !revives);
+        self.submit(node, submission, inherits, move |world, outcome| match outcome {
+            Ok(Response::Saved(number)) => {
+                world.count(if replaced.is_some() { "replacements" } else { "first readings" });
+                world.note_receipt(node, number, digest);
+                let losses = world.promises[world.nodes[node].lab].losses;
+                let is_kept = |it: &(u32, Digest, _)| (it.0, it.1) == (number, digest);
+                if world.promises[world.nodes[node].lab].receipts.iter().any(is_kept) {
+                    world.run_at(node, run).receipt = Some(losses);
+                }
+            }
+            Err(Refusal::ChainClosed) => world.count("replacements that came too late"),
+            _ => {}
+        });
+    }
+
+    /// By its latest receipt or an earlier one, and by that one's number or its file.
+    pub fn withdraw_run(&mut self, node: NodeId, run: u8) {
+        let lab = self.nodes[node].lab;
+        let model = self.chains.0.entry((lab, run)).or_default();
+        let own = self.promises[lab].receipts.iter().filter(|it| model.digests.contains(&it.1));
+        let Some(&(number, digest, _)) = own.rev().take(2).choose(&mut self.random) else { return };
+        let request = match self.random.random_bool(0.7) {
+            true => Request::Withdraw(DepositName { number, digest: Some(digest) }),
+            false => Request::WithdrawFile(digest),
+        };
+        let (revivals, losses) = (model.revivals, self.promises[lab].losses);
+        trace!(self, "curator: withdraws run {run} at node {node} as {number}");
+        self.withdraw_for(node, run, request, move |world, outcome| match outcome {
+            Ok(_) => {
+                world.count("runs withdrawn");
+                world.note_withdrawal(lab, digest, 2);
+                let page = world.directory.page(lab).unwrap_or_default();
+                let gone = page.withdrawn.iter().map(|&it| page.deposits[it as usize - 1].digest);
+                let own = gone.filter(|it| world.chains.run_of(lab, it) == Some(run));
+                world.promises[lab].withdrawals.extend(own.map(|it| (it, world.now)));
+                let model = world.run_at(node, run);
+                if model.revivals == revivals {
+                    model.withdrawal = Some(losses);
+                }
+            }
+            Err(Refusal::Replaced(..)) => world.count("replaced deposits named"),
+            Err(_) => {}
+        });
+    }
+
+    fn withdraw_for(
+        &mut self,
+        node: NodeId,
+        run: u8,
+        request: Request,
+        then: impl FnOnce(&mut World, crate::node::Outcome) + 'static,
+    ) {
+        let process = (node, self.nodes[node].run);
+        self.run_at(node, run).was_asked_to_withdraw = true;
+        self.run_at(node, run).withdrawing.push(process);
+        self.allow_erasing(node, run);
+        self.request(node, request, move |world, outcome| {
+            let withdrawing = &mut world.run_at(node, run).withdrawing;
+            withdrawing.swap_remove(withdrawing.iter().position(|it| *it == process).unwrap());
+            then(world, outcome);
+        });
+    }
+
+    pub fn note_retirement(&mut self, lab: usize, digest: Digest) {
+        if let Some(run) = self.chains.run_of(lab, &digest) {
+            self.run_at(self.labs[lab][0], run).was_called_off = true;
+            self.allow_erasing(self.labs[lab][0], run);
+        }
+    }
+
+    /// Files count as their latest reading. If that is retired, they cannot restore an earlier one.
+    pub fn give_up_if_replaced(&mut self, node: NodeId, lost: Digest) {
+        let Some(run) = self.chains.run_of(self.nodes[node].lab, &lost) else { return };
+        let machine = &self.nodes[node].running.as_ref().unwrap().machine;
+        if machine.recognise(lost, None).removal.is_some() {
+            self.at_node(node, move |world, node| {
+                world.withdraw_for(node, run, Request::WithdrawFile(lost), |_, _| ())
+            });
+        }
+    }
+
+    /// What is wrong with searching these deposits of a lab.
+    fn fault_in_state(
+        &self,
+        lab: usize,
+        deposits: &[Digest],
+        retired: &[u32],
+    ) -> Option<&'static str> {
+        let promises = &self.promises[lab];
+        self.chains.of(lab).find_map(|(number, run)| {
+            let is_removed =
+                run.was_asked_to_withdraw || !run.digests.is_disjoint(&promises.asked_to_retire);
+            // A replacement's record may have been lost everywhere, and its number gone to another file.
+            let mut recorded = self.directory.histories[lab].iter().flatten();
+            let may_be_lost = promises.has_lost_a_disk
+                && self.directory.restores > 0
+                && recorded.any(|it| run.digests.contains(it) && !deposits.contains(it));
+            let fault = match run.readings_in(deposits, retired) {
+                (1.., 0) if !is_removed && !may_be_lost => Some("a run has no reading"),
+                (_, 2..) => Some("a run is searched twice"),
+                _ => None,
+            };
+            fault.inspect(|_| trace!(self, "checker: look at run {number}"))
+        })
+    }
+
+    /// After every change of the directory.
+    pub fn check_chains(&self, lab: usize, page: &DepositPage) {
+        if !page.is_confirmed {
+            return;
+        }
+        let published = page.deposits.iter().take(page.published as usize);
+        let published = Vec::from_iter(published.map(|it| it.digest));
+        assert_eq!(self.fault_in_state(lab, &published, &page.retired), None, "in the directory");
+        for (_, run) in self.chains.of(lab) {
+            let is_withdrawn = run.withdrawal == Some(self.promises[lab].losses);
+            let (readings, searched) = run.readings_in(&published, &page.retired);
+            let is_back = run.was_unsearched.replace(readings > 0 && searched == 0) && searched > 0;
+            let may_be_back = run.revivals > 0 || self.directory.restores > 0;
+            assert!(!is_back || may_be_back, "a run had no reading for a while");
+            assert!(!is_withdrawn || searched == 0, "a withdrawn run is searched");
+        }
+    }
+
+    /// Whatever state of a lab an answer covers, it has exactly one reading of each run.
+    pub fn check_covered_chains(&self, member: &Member) {
+        let lab = member.id.0 as usize;
+        if self.chains.of(lab).next().is_none() {
+            return;
+        }
+        let is_covered = |files: &&Vec<Digest>| {
+            let first = files.get(..member.history.deposits as usize).unwrap_or_default();
+            History::shorten(&first.iter().fold([0; 32], |hash, it| extend_running_hash(&hash, it)))
+                == member.history.hash
+        };
+        let covered = self.directory.histories[lab].iter().rfind(is_covered);
+        let deposits = &covered.expect("an answer covers some history")[..member.deposits as usize];
+        assert_eq!(self.fault_in_state(lab, deposits, &member.retired), None, "in an answer");
+    }
+
+    /// Some time after the last fault, in a lab that is a member.
+    pub fn fault_in_chains(&self, lab: usize, page: &DepositPage) -> Option<&'static str> {
+        self.check_chains(lab, page);
+        let disks = || self.labs[lab].iter().map(|&node| &self.nodes[node].disk);
+        let (history, losses) = (self.directory.present_history(lab), self.promises[lab].losses);
+        self.chains.of(lab).find_map(|(number, run)| {
+            let is_gone = |it| run.withdrawal == Some(losses) && run.digests.contains(it);
+            let mut facts = disks().flat_map(|disk| &disk.ledger);
+            let fault = if run.receipt == Some(losses) && run.readings_in(history, &[]).0 == 0 {
+                Some("a run that has a receipt is lost")
+            } else if disks().any(|disk| disk.files.keys().any(is_gone)) {
+                Some("a withdrawn run's file is not erased")
+            } else if facts.any(|fact| matches!(fact, Fact::Context(it) if is_gone(&it.digest))) {
+                Some("a withdrawn run's context is not erased")
+            } else {
+                None
+            };
+            fault.inspect(|_| trace!(self, "recovery: run {number} is not at rest"))
+        })
+    }
+}
