@@ -22,7 +22,8 @@ from types import SimpleNamespace
 sys.dont_write_bytecode = True
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from . import contexts, cores, curators, data, inspector, known_bugs, load, planted, repairs, steady_size, verdict, whole_runs
+from . import capacity, contexts, cores, curators, data, inspector, known_bugs, load, planted, repairs, steady_size, verdict, whole_runs
+from .capacity import SHARES
 from .episodes import DRAWN
 from .history import History
 from .limits import LIMITED, Limits
@@ -32,8 +33,7 @@ from .scenes import STAGED
 from .volumes import SEALED
 from .wire import Record, events
 
-SHARES = [0.25, 0.7, 0.9]
-# Each part takes about 300 s, and together they play every episode.
+# Each part takes about 450 s, and together they play every episode.
 PARTS = {
     1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up",
         "expiry"],
@@ -61,22 +61,6 @@ def episodes(options):
         yield deck.pop(), rng.choice(options.share or SHARES)
     if "leaving" in named:
         yield "leaving", rng.choice(options.share or SHARES)
-
-
-def find_limit(shared):
-    """The highest rate, in steps of 30%, at which 95% of the main load's batches are complete within a second."""
-    rate, passed, misses = 20, 10, 0
-    while misses < 2 and rate < 5000:
-        shared.rate.value = rate
-        time.sleep(0.7)
-        offered, good = shared.offered.value, shared.good.value
-        time.sleep(2)
-        offered, good = shared.offered.value - offered, shared.good.value - good
-        if good >= 0.95 * offered - 3 and offered >= 1.6 * rate - 10:
-            passed, rate, misses = rate, rate * 1.3, 0
-        else:
-            misses += 1
-    return passed
 
 
 def watch_health(mesh, record, shared, name):
@@ -170,12 +154,10 @@ def run(options):
         threading.Thread(target=cores.watch, args=(mesh, record, shared), daemon=True).start()
         _, revoke = faults.intruders.enter()
         revoke()  # These keys are tried throughout every episode.
-        faults.limit = options.rate or find_limit(shared)
-        record.note("limit", batches_per_s=faults.limit)
-        print(f"the mesh carries {faults.limit:.0f} batches a second", flush=True)
-        faults.load(SHARES[0])
-        time.sleep(6)
-        for episode, share in episodes(options):
+        capacity.settle(faults, options.rate or capacity.rising(shared))
+        for place, (episode, share) in enumerate(episodes(options)):
+            if place and not options.rate:
+                capacity.measure_again(faults, share)
             faults.play(episode, share)
         faults.load(SHARES[0])
         time.sleep(4)

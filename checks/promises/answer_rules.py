@@ -22,10 +22,16 @@ def sigterm_that_met(h, ask, own):
         return first if was_waiting or own == [first] and ask.get("sent", ask["began"]) + 0.2 < first["start"] else None
 
 
+def bears_a_kills_stamp(h, ask):
+    """Linux gives bytes that the client has not read yet the stamp of the connection's end. So when they came is unknown."""
+    return any(fault["kind"] in ("kill", "power_cut") and ask["gateway"] in fault["nodes"] and fault["firm"] and ask["got"] < fault["firm"][0]
+               for fault in h.faults(ask["got"], ask["got"]))
+
+
 def on_time(h, ask):
     sent, got, deadline, gateway = ask.get("sent", ask["began"]), ask["got"], ask["deadline_ms"] / 1000, ask["gateway"]
     held = max(0, ask.get("handshake", 0) - HANDSHAKE)
-    is_late = ask["status"] == 200 and got > sent - held + deadline and not ask.get("reader")
+    is_late = ask["status"] == 200 and got > sent - held + deadline and not ask.get("reader") and not bears_a_kills_stamp(h, ask)
     state = is_late and "a gateway that was " + "/".join(sorted({fault["kind"] for fault in h.faults(sent - held, got) if gateway in fault["nodes"]}) or ["left alone"])
     frozen = sum(min(fault["end"], got) - max(fault["start"], sent - held) for fault in h.faults(sent - held, got)
                  if fault["kind"] == "freeze" and gateway in fault["nodes"] and ask["began"] < fault["firm"][0]) if is_late else 0

@@ -10,6 +10,13 @@ def ticks_of(pid):
         return pid, sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
+def loop_ms():
+    """The CPU time of a fixed loop. A busy neighbour on the same chip lengthens it, and shows in no other count."""
+    began = time.thread_time()
+    sum(number * number for number in range(20000))
+    return (time.thread_time() - began) * 1000
+
+
 def watch(mesh, record, shared):
     """Each second, in cores. What the host takes counts as others' use, and so does the last moment of a node that ends."""
     names, last = {f"cpu{core}" for core in mesh.cores}, None
@@ -19,11 +26,12 @@ def watch(mesh, record, shared):
         if last:
             span = (now[0] - last[0]) * os.sysconf("SC_CLK_TCK")
             idle, nodes = (now[1] - last[1]) / span, sum(ticks - last[2].get(pid, 0) for pid, ticks in now[2].items()) / span
-            record.note("cores", nodes=nodes, idle=idle, others=len(names) - nodes - idle)
+            record.note("cores", nodes=nodes, idle=idle, others=len(names) - nodes - idle, loop_ms=loop_ms())
         last = now
         time.sleep(1)
 
 
 def use(h, start, end):
     samples = [each for each in h.of("cores") if start <= each["at"] <= end]
-    return ", ".join(f"{whose} {max(0, sum(each[whose] for each in samples)) / len(samples):.1f}" for whose in ("nodes", "others", "idle") if samples)
+    mean = lambda what: max(0, sum(each.get(what, 0) for each in samples)) / len(samples)
+    return ", ".join(f"{what} {mean(what):.1f}" for what in ("nodes", "others", "idle", "loop_ms") if samples)

@@ -1,5 +1,6 @@
 """Shows that the checker can fail: plants breaches in the real record, one at a time, and expects each under its promise."""
 import copy
+import time
 from collections import Counter
 
 from . import contexts, data, verdict
@@ -305,6 +306,7 @@ def save_a_copy(h):
     return {"deposit": h.of("deposit") + [{**real, "name": data.copy(data.reading(real["name"], 99)), "replaces": None, "body": {**real["body"], "deposit": number, "digest": "planted"}}]}
 
 
+IN_DEPOSITS += [("LIV-1", lambda h: {"limit": h.of("limit") + [{"at": h.zero, "batches_per_s": 0.34 * h.of("limit")[-1]["batches_per_s"]}]})]
 IN_ANSWERS += [("REP-1", double_a_run), ("REP-1", drop_a_run)]
 IN_DEPOSITS += [
     ("SAV-1", change_a_replacement(lose_a_replacement)), ("REP-4", change_a_replacement(save_the_refused)),
@@ -332,11 +334,17 @@ def count(breaches):
     return Counter(breach[0] for breach in breaches)
 
 
+def timed(check, h):
+    began, found = time.process_time(), count(check(h))
+    return time.process_time() - began, check, found
+
+
 def judge_forged(place):
-    forged = copy.copy(HISTORY)
-    forged.events = {**HISTORY.events, **FORGERIES[place][1](HISTORY)}
+    """(promise, whether it was caught)"""
+    (promise, forge), forged = FORGERIES[place], copy.copy(HISTORY)
+    forged.events = {**HISTORY.events, **forge(HISTORY)}
     forged.index()
-    return count(breach for check in verdict.CHECKS for breach in check(forged))
+    return promise, any(count(check(forged))[promise] > before[promise] for _, check, before in QUICKEST_FIRST)
 
 
 def plant(h):
@@ -344,11 +352,11 @@ def plant(h):
     has_runs = bool(h.layout.get("has_runs"))
     outcomes = [*plant_in_answers(h, "search-side-*", IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts)),
                 *plant_in_answers(h, "search-runs-*", IN_BATCHES_OF_RUNS * has_runs)]
-    global HISTORY, FORGERIES  # Forked workers share them.
-    HISTORY, FORGERIES = h, [(None, lambda h: {})] + IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts) + IN_RUNS * has_runs
+    global HISTORY, FORGERIES, QUICKEST_FIRST  # Forked workers share them.
+    HISTORY, FORGERIES = h, IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts) + IN_RUNS * has_runs
+    QUICKEST_FIRST = sorted((timed(check, h) for check in verdict.CHECKS), key=lambda each: each[0])
     with verdict.workers() as pool:
-        before, *forged = pool.map(judge_forged, range(len(FORGERIES)))
-    outcomes += [(promise, after[promise] > before[promise]) for (promise, _), after in zip(FORGERIES[1:], forged)]
+        outcomes += pool.map(judge_forged, range(len(FORGERIES)))
     for promise, is_caught in outcomes:
         if not is_caught:
             print("the checker missed a planted breach of", promise)

@@ -1,4 +1,4 @@
-"""The limit is measured once, so the labs must keep the size at which it was. Curators withdraw as many spectra as they add, beginning with ballast."""
+"""Labs that grew would outgrow the limit within an episode. So curators withdraw as many spectra as they add, beginning with ballast."""
 from . import data
 from .spans import NEVER
 
@@ -26,9 +26,9 @@ class Scale:
 
 
 def sizes(h):
-    """The mesh's live spectra after each episode, as a share of those when the limit was measured."""
+    """The mesh's live spectra after each episode, as a share of those when the limit was first measured."""
     spans = [(h.first_sent[name], h.removed[lab].get(number, NEVER), data.spectra(name)) for (lab, number), name in h.names.items()]
-    first, *later = (sum(spectra for start, end, spectra in spans if start < each["at"] < end) for each in h.of("limit") + h.of("episode"))
+    first, *later = (sum(spectra for start, end, spectra in spans if start < each["at"] < end) for each in h.of("limit")[:1] + h.of("episode"))
     return [round(size / first, 2) for size in later]
 
 

@@ -6,13 +6,12 @@ import zlib
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import contexts, cores, limits, removal_rules, repairs, replacement_rules, steady_size, upgrade_rules, whole_runs
+from . import capacity, contexts, cores, limits, removal_rules, repairs, replacement_rules, steady_size, upgrade_rules, whole_runs
 from .answer_rules import check_search
 from .history import RECOVERY, merged
 from .lab_rules import nodes, numbers, receipts, replies, the_end
 from .wire import events
 
-BEARABLE = 0.7  # Up to this share, most batches must be complete again once the faults are over.
 TIMED = {"TIM-1", "TIM-2", "TIM-5", "FRE-3", "LIV-1", "LIV-2", "LIV-3", "LIV-4", "LIV-5", "LIV-7", "LIV-8", "LIV-12", "LIV-13", "CLI-10"}
 
 
@@ -49,7 +48,7 @@ def check_file(path):
 
 
 CHECKS = [numbers, receipts, replies, the_end, nodes, removal_rules.revocations, removal_rules.confirmations, removal_rules.erasing, removal_rules.staged, contexts.lasting,
-          limits.kept, whole_runs.outcomes, *replacement_rules.CHECKS]
+          limits.kept, capacity.kept, whole_runs.outcomes, *replacement_rules.CHECKS]
 
 
 def gaps(h, tally):
@@ -84,7 +83,7 @@ def gaps(h, tally):
 
 
 def workers():
-    return ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork"))
+    return ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork"))
 
 
 def judge(history, report, expected):
@@ -100,7 +99,7 @@ def judge(history, report, expected):
     failures = [*gaps(history, tally), *steady_size.gaps(history, sizes)]
     for each in history.of("episode"):
         good, bad = tally.pop((each["end"], True), 0), tally.pop((each["end"], False), 0)
-        if bad > good and each["share"] <= BEARABLE:
+        if bad > good and each["share"] <= capacity.BEARABLE:
             found.append(("LIV-1", "most batches were refused or partial after a recovery", each["end"] + RECOVERY,
                           f"{good} of {good + bad} were complete from 5 s after `{each['name']}`, at {each['share']:.0%} of the limit"))
     groups = defaultdict(list)
@@ -120,6 +119,7 @@ def judge(history, report, expected):
         print("the check itself failed:", failure)
     known, found = Counter(expected[breach[:2]] for breach in found if breach[:2] in expected), [breach for breach in found if breach[:2] not in expected]
     return {"seed": history.of("mesh")[0]["seed"], "limit_batches_per_s": round(history.of("limit")[0]["batches_per_s"]), "faults": len(history.of("fault")),
+            "later limits": [round(each["batches_per_s"]) for each in history.of("limit")[1:]],
             "episodes": dict(Counter(each["name"] for each in history.of("episode"))), "own_failures": len(failures),
             "seconds_of_faults": round(sum(each["end"] - each["start"] for each in history.of("episode"))), **tally, "deposits": len(history.names),
             "removals": sum(map(len, history.removed.values())), "corrections": len(history.of("correction")), "policy changes": len(history.of("policy")),
@@ -127,7 +127,7 @@ def judge(history, report, expected):
             "revoked keys that worked at a node that was cut off": sum(not is_breach for *_, is_breach in removal_rules.late_successes(history)),
             **repairs.counted(history), "whole runs": len(history.of("run")), "nodes of the next version": sum(len(each["nodes"]) for each in history.of("mixed")),
             **replacement_rules.counted(history), "size after each episode": sizes, "expected violations": dict(known),
-            "cores at the limit, and after each episode": [cores.use(history, each["at"] - 5, each["at"]) for each in history.of("limit") + history.of("episode")],
+            "cores at the limit, and after each episode": [cores.use(history, each["at"] - 5, each["at"]) for each in history.of("limit")[:1] + history.of("episode")],
             "latest_wake_ms": round(1000 * max((each["late"] for each in history.of("woke_late")), default=0)),
             "violations that rest on timing": dict(sorted(Counter(breach[0] for breach in found if rests_on_timing(*breach[:2])).items())),
             "violations": dict(sorted(Counter(breach[0] for breach in found if not rests_on_timing(*breach[:2])).items()))}
