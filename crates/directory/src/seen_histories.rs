@@ -42,7 +42,7 @@ impl SeenHistories {
         let path = data_dir.join("histories");
         let bytes = file::read_if_present(&path).unwrap_or_default();
         let mut records = file::body(&bytes).map(|(_, body)| body).unwrap_or_default();
-        // Release 0.3.0 reads and writes only the first.
+        // Release 0.3.0 wrote only the first.
         let histories = file::take_record(&mut records).unwrap_or_default();
         let removals = file::take_record(&mut records).unwrap_or_default();
         let witness = Witness::new((histories, removals), held.losses());

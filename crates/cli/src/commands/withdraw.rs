@@ -1,6 +1,5 @@
 //! `spectramesh withdraw`: taking deposits back.
 
-use std::iter::successors;
 use std::process::ExitCode;
 use std::str::FromStr;
 use std::time::Duration;
@@ -121,13 +120,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
     let list =
         runtime.block_on(async { anyhow::Ok(timeout(patience, lab.confirmed_deposits()).await??) });
-    let (mut may_appear, mut forgotten, mut left) = (false, Vec::new(), Vec::new());
+    let (mut may_appear, mut forgotten) = (false, Vec::new());
     let (lab_name, chosen) = match (list, unasked) {
         (Ok(list), _) => {
             let chosen;
             (chosen, forgotten) = confirm(&arguments, &list)?;
             may_appear = list.unsettled && chosen.len() < arguments.deposits.len();
-            left = searched_replacements(&list, &chosen);
             (list.lab, chosen)
         }
         // A node that is looking for deposits gives no list, and can withdraw all the same.
@@ -141,10 +139,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
     };
-    let (confirmed_by, refusals) = runtime.block_on(withdraw_all(&lab, &chosen))?;
+    let (confirmed_by, left) = runtime.block_on(withdraw_all(&lab, &chosen))?;
     let lab_name = confirmed_by.unwrap_or(lab_name);
-    // A node of 0.3.0 confirms the withdrawal of a replaced deposit, so only its list tells.
-    let left = if left.len() < refusals.len() { refusals } else { left };
     let numbers = Vec::from_iter(chosen.iter().map(|(number, _)| number));
     if !numbers.is_empty() && left.is_empty() {
         println!(
@@ -175,25 +171,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Names each deposit that has taken a chosen one's place. It is not withdrawn unasked, because a
-/// curator who repeats an old withdrawal may have published it on purpose.
-fn searched_replacements(list: &DepositList, chosen: &[Chosen]) -> Vec<String> {
-    let row = |number: u32| list.deposits.iter().find(|row| row.deposit == number);
-    let is_left =
-        |row: &&DepositRecord| !row.retired && chosen.iter().all(|it| it.0 != row.deposit);
-    let describe = |(number, _): &Chosen| {
-        let line = successors(row(*number), |old| row(old.replaced_by?));
-        let DepositRecord { deposit, digest, .. } = line.take(list.deposits.len()).find(is_left)?;
-        Some(format!(
-            "deposit {deposit} has replaced deposit {number}, and is still searched. To take it \
-             back too, run `spectramesh withdraw {}`",
-            printable(digest)
-        ))
-    };
-    chosen.iter().filter_map(describe).collect()
-}
-
-/// Returns the lab's name, if anything was withdrawn, and what it said of those that were replaced.
+/// Returns the lab's name, if anything was withdrawn, and what it said of those that were replaced. A
+/// replacement is not withdrawn unasked: a curator who repeats an old withdrawal may want it.
 ///
 /// A lab that lacks a second node records a withdrawal without confirming it, and the hits stop. So
 /// each is sent once before any is waited for.

@@ -101,7 +101,6 @@ impl Core {
         self.require_no_doubt()?;
         self.check_level_of(&command).await?;
         self.keep_secret_from_revoked(&command).await?;
-        self.machine.read().state.complete_lookup(&mut command);
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
         let turn = timeout(TIMEOUT / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;

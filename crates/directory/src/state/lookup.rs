@@ -184,15 +184,6 @@ impl State {
         search
     }
 
-    /// At the leader, for an entry that a replica of 0.3.0 may have made.
-    pub fn complete_lookup(&self, command: &mut Command) {
-        if let Command::ChangeRecords { lab: id, lookup, change } = command
-            && let Some(lab) = self.labs.get(id).filter(|_| !self.has_outdated(*id, lookup))
-        {
-            lookup.bring_those_at_hand(&self.concerned(*id, &lab.deposits, change), &lab.deposits);
-        }
-    }
-
     fn has_outdated(&self, id: LabId, lookup: &Lookup) -> bool {
         let deposits = self.labs.get(&id).map(|lab| &lab.deposits);
         (lookup.era, lookup.volumes) != (self.eras.current, deposits.map_or(0, Deposits::volumes))

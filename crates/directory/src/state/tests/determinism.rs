@@ -139,7 +139,6 @@ fn apply_as_0_3_0(state: &mut State, entry: Command) -> Outcome {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Authors {
     New,
-    OldThroughNewLeader,
     Old,
 }
 
@@ -159,11 +158,8 @@ fn live(events: Vec<(Event, usize)>, authors: Authors) -> (Vec<Command>, Vec<Out
     for (step, (event, lag)) in (1..).zip(events) {
         let asked = &states[log.len().saturating_sub(lag)];
         let mut entry = command(asked, event, step);
-        if authors != Authors::New {
+        if authors == Authors::Old {
             as_made_by_0_3_0(asked, &mut entry);
-        }
-        if authors == Authors::OldThroughNewLeader {
-            state.complete_lookup(&mut entry);
         }
         outcomes.push(state.apply(entry.clone()));
         log.push(entry);
@@ -180,13 +176,12 @@ fn events() -> impl Strategy<Value = Vec<(Event, usize)>> {
 fn assert_erased_entries_end_alike(
     (mut log, outcomes, states): (Vec<Command>, Vec<Outcome>, Vec<State>),
     at: usize,
-    apply: fn(&mut State, Command) -> Outcome,
 ) {
     let (at, last) = (at % states.len(), states.last().unwrap());
     log.iter_mut().for_each(|it| it.erase_names(|lab, file| last.is_name_erased(lab, file)));
     let mut state = states[at].clone();
     for ((entry, outcome), due) in log.into_iter().zip(outcomes).zip(&states[1..]).skip(at) {
-        assert_eq!(apply(&mut state, entry), outcome);
+        assert_eq!(state.apply(entry), outcome);
         assert_eq!(state.changes_since(0, usize::MAX), due.changes_since(0, usize::MAX));
         assert_eq!(state.fingerprint(), due.fingerprint());
     }
@@ -210,15 +205,8 @@ proptest! {
 
     #[test]
     fn a_replica_that_gets_erased_entries_ends_alike(events in events(), at in any::<usize>()) {
-        for authors in [Authors::New, Authors::OldThroughNewLeader, Authors::Old] {
-            assert_erased_entries_end_alike(live(events.clone(), authors), at, State::apply);
-        }
-    }
-
-    #[test]
-    fn so_does_one_of_0_3_0_unless_that_release_alone_made_them(events in events(), at in any::<usize>()) {
-        for authors in [Authors::New, Authors::OldThroughNewLeader] {
-            assert_erased_entries_end_alike(live(events.clone(), authors), at, apply_as_0_3_0);
+        for authors in [Authors::New, Authors::Old] {
+            assert_erased_entries_end_alike(live(events.clone(), authors), at);
         }
     }
 
