@@ -155,8 +155,13 @@ FORMAT = [
                 unread => return Ok(unread),
             };
             if let (NEXT_FORMAT.., mut records) = file::body(bytes)? {
-                (0..2).for_each(|_| _ = file::take_record::<()>(&mut records));
-                let Some(announcement) = file::take_record(&mut records) else { return Ok(Err(records)) };
+                // It is the last record, however many the earlier levels have.
+                let mut last = records;
+                while !records.is_empty() {
+                    last = records;
+                    let Some(()) = file::take_record(&mut records) else { return Ok(Err(last)) };
+                }
+                let Some(announcement) = file::take_record(&mut last) else { return Ok(Err(last)) };
                 applied.state.announcement = announcement;
             }
             Ok(Ok(applied))
