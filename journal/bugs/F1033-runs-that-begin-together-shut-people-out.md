@@ -17,4 +17,4 @@ Light researchers have [a quota of work in flight](../quota-of-work-in-flight.md
 
 ## Tests
 
-`single_spectra_are_served_eight_seconds_after_a_hundred_runs_began`, in `search/tests/overload/whole_runs.rs`, failed before. It has the first settling time.
+`single_spectra_are_served_beside_a_hundred_runs_that_each_send_little`, in `search/tests/overload/whole_runs.rs`, counts from 8 s again, as it first did. In that form it failed before the fix.

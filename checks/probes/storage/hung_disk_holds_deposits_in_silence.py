@@ -1,14 +1,14 @@
 """SAV-2 ("A full or failing disk refuses it with 503"), LIV-6. In a lab of two, one node's disk hangs: a preloaded library holds its syncs.
 A deposit of one spectrum at the other node, which is sound, must get a status within a minute, as must one at that node itself.
-The node must say that its disk hangs, and take deposits again with it. Needs cc."""
-import os, signal
+The node and `status` must say that its disk hangs, and it must take deposits again with it. Needs cc."""
+import json, os, signal
 
 from checks.harness.faults import with_disk_that_can_hang
 from checks.harness.nodes import health, until_healthy
 from checks.harness.scene import staged
 from checks.harness.spectra import entry
 from checks.harness.users import at_node
-from checks.harness.verdict import judge, until
+from checks.harness.verdict import judge, until, within
 
 
 def stage(hangs, at_faulty=False):
@@ -23,6 +23,9 @@ def stage(hangs, at_faulty=False):
                 return f"no 503 in 60 s; /healthz gives {health(sound)[0]} and {health(faulty)[0]}, and `status` exits with {mesh.run('status').returncode}"
             if hangs and "disk hangs" not in health(faulty)[1]:
                 return f"/healthz gives {health(faulty)}"
+            findings = lambda: [(it["cause"], it["node"]) for it in json.loads(mesh.run("status", "--lab", "lab-0000", "--json").stdout)["findings"]]
+            if hangs and not within(30, lambda: ("disk_hangs", faulty["name"]) in findings()):
+                return f"`status` finds {findings()}"
         finally:
             flag.unlink(missing_ok=True)
             os.kill(faulty["pid"], signal.SIGCONT)

@@ -28,6 +28,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_err
     export.close()
     sizes = lambda: [row["spectra"] for row in listed(mesh) if row["name"] == "b.mgf"]
     need("the finished file is deposited", answering(60, lambda: 60 in sizes(), folder / "b.mgf"))
+    need("the other file is deposited unasked", any(row["name"] == "a.mgf" for row in listed(mesh)))
     print(log.read_text().replace(scratch, ""))
     print("b.mgf had 50 spectra, and then 60. Its deposits have", found := sizes())
 sys.exit(bool(set(found) - {50, 60}))

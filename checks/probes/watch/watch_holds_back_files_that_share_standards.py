@@ -1,5 +1,6 @@
 """searching.md: "A file is deposited once it has not changed", and one "that changes after it was deposited becomes a second deposit".
-A withdrawn library shares 11 reference spectra with others. Those are not the withdrawn run, and must still be deposited, once they are approved."""
+A withdrawn library shares 11 reference spectra with others. Those are not the withdrawn run, and must still be deposited, once they are approved.
+The control shares nothing, and must be deposited unasked."""
 import sys, tempfile
 from pathlib import Path
 
@@ -22,7 +23,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_err
     write("mouse.mgf", STANDARDS, range(400, 490))
     write("yeast.mgf", STANDARDS, range(200, 290), [500])
     look = lambda: {name: bool(hits_of(mesh, peptide_number(it))) for name, it in dict(control=300, new=400, changed=500).items()}
-    answering(18, lambda: all(look().values()), *(folder / f"{it}.mgf" for it in ("control", "mouse", "yeast")))
+    answering(18, lambda: all(look().values()), *(folder / f"{it}.mgf" for it in ("mouse", "yeast")))
     found = look()
     print(found, Path(scratch, "log").read_text(), sep="\n")
 need("control: a library without the standards is deposited", found["control"])

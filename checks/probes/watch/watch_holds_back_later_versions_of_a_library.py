@@ -1,12 +1,13 @@
 """searching.md: "A file is deposited once it has not changed". A library grows, and each version has a name of its own. The first is withdrawn
-once the second, which has all its spectra, is live. The third brings nothing back, and must be deposited once it is approved. The control withdraws nothing."""
+once the second, which has all its spectra, is live. The third brings nothing back, and must be deposited once it is approved. The control withdraws nothing.
+A library that shares nothing must be deposited unasked."""
 import sys, tempfile
 from pathlib import Path
 
 from checks.harness.scene import staged
 from checks.harness.spectra import library, peptide_number
 from checks.harness.users import answering, hits_of, listed, start_watch
-from checks.harness.verdict import need
+from checks.harness.verdict import need, within
 
 SCENES = dict(control=(0, 60, 80, 100), small=(1000, 60, 80, 100), large=(2000, 600, 800, 1000))
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
@@ -26,6 +27,8 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_err
     new = {scene: write(scene, 3) for scene in SCENES}
     answering(15, lambda: all(hits_of(mesh, it) for it in new.values()), *versions(3))
     found = {scene: bool(hits_of(mesh, peptide)) for scene, peptide in new.items()}
+    Path(scratch, "small", "unrelated.mgf").write_text(library(range(5000, 5050)))
+    found["unrelated"] = bool(within(15, lambda: hits_of(mesh, peptide_number(5000))))
     print(found)
 need("control: without a withdrawal it is deposited", found["control"])
 sys.exit(not all(found.values()))

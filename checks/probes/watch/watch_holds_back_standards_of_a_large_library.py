@@ -1,12 +1,13 @@
 """searching.md: "A file is deposited once it has not changed". A withdrawn library shares 11 reference spectra with a live one, which has
-many spectra. A new library with those 11 brings nothing back, and must be deposited once it is approved. In the control the live one is small."""
+many spectra. A new library with those 11 brings nothing back, and must be deposited once it is approved. In the control the live one is small.
+A library that shares nothing must be deposited unasked."""
 import sys, tempfile
 from pathlib import Path
 
 from checks.harness.scene import staged
 from checks.harness.spectra import library, peptide_number
 from checks.harness.users import answering, hits_of, listed, start_watch
-from checks.harness.verdict import need
+from checks.harness.verdict import need, within
 
 SIZES = dict(control=90, medium=200, large=1000)
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
@@ -25,6 +26,8 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_err
     new = {scene: write(scene, "mouse", 400, 90) for scene in SIZES}
     answering(15, lambda: all(hits_of(mesh, it) for it in new.values()), *(Path(scratch, it, f"mouse_{it}.mgf") for it in SIZES))
     found = {scene: bool(hits_of(mesh, peptide)) for scene, peptide in new.items()}
+    Path(scratch, "medium", "unrelated.mgf").write_text(library(range(5000, 5050)))
+    found["unrelated"] = bool(within(15, lambda: hits_of(mesh, peptide_number(5000))))
     print(found)
 need("control: beside a small live library it is deposited", found["control"])
 sys.exit(not all(found.values()))

@@ -1,6 +1,6 @@
 """searching.md: "A file is deposited once it has not changed". The mesh goes back to a backup and forgets one library, which was never
 withdrawn. From then on `lab watch` calls every new library that has the same 11 reference spectra forgotten, although it was never
-sent, and although a live library has those spectra too. It must be deposited once it is approved."""
+sent, and although a live library has those spectra too. It must be deposited once it is approved, and the first library unasked."""
 import shutil, sys, tempfile, time
 from pathlib import Path
 
@@ -18,7 +18,7 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         with staged(*(["--labs", 1] if first == 100 else []), folder=folder) as mesh:
             put(name, first)
             start_watch(mesh, watched, log, "--settle", 1)
-            need(f"{name} is deposited", answering(60, lambda: f"{name}: saved" in log.read_text(), watched / name))
+            need(f"{name} is deposited", answering(60, lambda: f"{name}: saved" in log.read_text(), watched / "tuesday.mgf"))
             time.sleep(1)
         if not backup.exists():
             shutil.copytree(folder, backup)

@@ -26,7 +26,7 @@ fn assert_costs_only_itself(twins: fn(&Federation) -> &[NodeId], shares: &[f64])
         let usual_wait = federation.observe(RATE, 1, 5).median_wait();
         let twins = twins(&federation)[2 * REGION..][..2].to_vec();
         narrow(&mut federation, &twins, share / 2.0);
-        let record = federation.observe(RATE, 5, 30);
+        let record = federation.observe(RATE, 0, 60);
         let (others, theirs) = (record.covering(|lab| !is_theirs(lab)), record.covering(is_theirs));
         println!("{share}: others {others:.3}, usual wait {usual_wait:?}; {record}");
 

@@ -212,7 +212,7 @@ fn a_late_wave_holds_no_lab_back_beyond_that_time() {
 
 #[test]
 fn busy_labs_all_wait_for_the_wave_of_a_large_batch_but_not_of_a_small_one() {
-    for queue_ms in [80, 130] {
+    for (queue_ms, extra_wait_ms) in [(80, 20), (130, 50)] {
         let mut mesh = mesh_whose_wave_gives_much_more();
         (mesh.queue_ms, mesh.spectra) = (queue_ms, 100);
         let seen = mesh.search_often(20).pop().unwrap();
@@ -220,7 +220,8 @@ fn busy_labs_all_wait_for_the_wave_of_a_large_batch_but_not_of_a_small_one() {
         assert!(!seen.was_repaired);
         mesh.spectra = 2;
         let seen = mesh.search("ada", &Selection::default());
-        assert!(seen.far_regions()[2].0 == 0 && seen.took_ms <= 390 + queue_ms);
+        assert_eq!(seen.far_regions()[2].0, 0);
+        assert_eq!(seen.took_ms, 340 + queue_ms + extra_wait_ms);
     }
 }
 
