@@ -7,7 +7,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import PEAKS
 from checks.harness.users import await_count, listed
 from checks.harness.verdict import need, until
-from checks.probes.kits.old_deposit import DIGEST, FILE, SAVED
+from checks.probes.kits.old_deposit import DIGEST, FILE, SAVED, order_adoption
 
 
 def reboot(meddle):
@@ -23,7 +23,7 @@ def first_hit():
 
 
 with staged("--labs", 1) as mesh:
-    reboot(lambda data: (data / "log" / f"{DIGEST}.deposit").write_bytes(SAVED))
+    reboot(lambda data: ((data / "log" / f"{DIGEST}.deposit").write_bytes(SAVED), order_adoption(data)))
     await_count(mesh, "lab-0000", 1)
     before = until("the old deposit is found", first_hit)
     reboot(shutil.rmtree)

@@ -9,7 +9,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import library
 from checks.harness.users import await_count, listed
 from checks.harness.verdict import until, within
-from checks.probes.kits.old_deposit import DIGEST, FILE, SAVED
+from checks.probes.kits.old_deposit import DIGEST, FILE, SAVED, order_adoption
 
 log_file = lambda node: Path(node["data_dir"]) / "log" / f"{DIGEST}.deposit"
 
@@ -22,6 +22,7 @@ with staged("--labs", 2, "--lab-replicas", 2, "--network-faults") as mesh:
     for node, reading in (new, log_file(named["lab-0001"]).read_bytes()), (old, SAVED):
         mesh.kill(node)
         log_file(node).write_bytes(reading)
+        order_adoption(node["data_dir"])
     cut_off(mesh, [new["name"]], [old["name"]])
     time.sleep(1)
     mesh.restart(new), mesh.restart(old)
