@@ -27,7 +27,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
-| T1, T2, T3, T4, T5, T6, T7, T8, T9, T10, T11, T14 | [Tests were eased after they failed, and some things were never checked](T1-tests-were-eased.md) |
+| T2, T11, T14 | [Some faults were never tried, and some checkers miss a planted bug](T2-some-faults-were-never-tried.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
@@ -172,6 +172,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K86 | [Notices told labs the names of researchers](K86-notices-tell-labs-researchers-names.md) |
 | K33, O12 | [After a restore, a revoked key or token works](K33-restored-directory-obeys-a-revoked-key.md) |
 | K32 | [A gateway that is cut off from the replicas obeys revoked tokens without end](K32-cut-off-gateway-obeys-old-rights.md) |
+| T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | F395 | [A retirement does not reach a part of the mesh in which no node hears the directory](F395-retirement-misses-a-cut-off-lab.md) |
 | Y1, Y7 | [True variants were refuted by their own isotope peaks, and a held peptide still passed for a variant](Y1-isotope-peaks-refute-true-variants.md) |
