@@ -1,19 +1,15 @@
 # G39: A few schedules of the simulation lose a reading or give an inexact answer
 
-The lab's simulation found them among 480,000 new schedules. They are open and untraced, no fix has been tried, and none has been shown on real processes. The checker may be wrong in some.
+The lab's simulation found them among 480,000 new schedules. They had five causes.
 
-## How they show
-
-| Seed | What the checker says |
+| Seed | Cause |
 |---|---|
-| 52027128 | The reading that has a receipt is lost. A lone node had lost disks, the directory was restored several times, and an operator had accepted losses and settled a dispute |
-| 52027912, 52028393 | An answer is not exact. The second is empty, as with [G34](G34-lost-withdrawal-leaves-a-deposit-without-bins.md) |
-| 52057033 | Fixed. A node that refused a peer's records, having just given them up, also skipped that peer's policy, withdrawals and contexts |
-| 52029964 | A context is lost, as with [G37](G37-replacement-by-0-3-0-loses-its-given-context.md) |
-| 52034898, 52035139, 52056327 | The directory lacks a confirmed context, as with [G35](G35-late-write-brings-an-old-key-back.md) |
-
-The first four seeds fail without the fix of G36 too.
+| 52027128 | The checker was wrong. It kept the readings of receipts that an operator's settlement had renumbered |
+| 52027912, 52029964 | [G37](G37-replacement-by-0-3-0-loses-its-given-context.md), which needed a node of 0.3.0 |
+| 52028393 | [G34](G34-lost-withdrawal-leaves-a-deposit-without-bins.md). It needs no backup in the middle of a restore: two old disks suffice |
+| 52034898, 52035139, 52056327 | [G35](G35-late-write-brings-an-old-key-back.md) |
+| 52057033 | A node that refused a peer's records, having just given them up, also skipped that peer's policy, withdrawals and contexts. It now refuses only the records |
 
 ## Tests
 
-`a_reading_with_a_receipt_outlasts_lost_disks_and_a_settlement` plays the first, and is expected to fail.
+The seeds give other schedules since those fixes. The simulation fails whenever a node ignores a decision or a withdrawal that it has heard, and the other causes have their own tests.

@@ -89,8 +89,15 @@ impl Effects {
                 Event::ContextsRecorded(outcome.map(|()| records))
             }
             Action::Change(change) => Event::Changed(match change {
-                DirectoryChange::Restore(era, lost, published) => {
-                    directory.in_era(era).restore(lost, published).await
+                DirectoryChange::Restore(era, lost, published, marks) => {
+                    let directory = directory.in_era(era);
+                    let restoring = async {
+                        if !marks.is_empty() {
+                            directory.bar(&marks).await?;
+                        }
+                        directory.restore(lost, published).await
+                    };
+                    restoring.await
                 }
                 DirectoryChange::DropUnpublished(era) => {
                     directory.in_era(era).drop_unpublished().await

@@ -9,7 +9,8 @@ use library::Digest;
 use spectra::{Bins, History};
 
 use super::inventory::Inventory;
-use super::ledger::absent_from;
+use super::ledger::{Ledger, absent_from};
+use super::line_marks::{Topic, note_of};
 use super::protocol::FileDescription;
 
 /// Until the lab is confirmed, any of its nodes may have the records beyond this one dropped.
@@ -100,4 +101,21 @@ pub fn build(
     };
     unrecorded.into_iter().take(admitted).for_each(|file| lost.push(file));
     lost
+}
+
+/// A retired record is put back without its bins, since its file may be erased, and its retirement may
+/// follow in a later entry. These marks go first, in case that is lost for good.
+pub fn marks_of_binless(lost: &Restoration, page: &DepositPage, ledger: &Ledger) -> Vec<Digest> {
+    let records = (lost.first..).zip(&lost.deposits);
+    let binless = records.filter(|(number, _)| *number > page.count && ledger.is_retired(*number));
+    binless.map(|(_, it)| Topic::Binless.with(note_of(&it.digest))).collect()
+}
+
+/// Every bin, if a deposit that was put back without its own is live. It is then never ruled out.
+pub fn bins_to_confirm_with(inventory: &Inventory) -> Bins {
+    inventory
+        .chains()
+        .live_and_noted(Topic::Binless)
+        .next()
+        .map_or_else(Bins::default, |_| Bins::all())
 }

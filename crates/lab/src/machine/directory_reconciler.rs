@@ -545,7 +545,8 @@ impl DirectoryReconciler {
         let published =
             if lost.deposits.len() > MAX_DEPOSITS_AT_ONCE { ledger.published() } else { 0 };
         let records = Restoration { retired: Vec::new(), withdrawn: Vec::new(), ..lost.clone() };
-        turn.act(Action::Change(DirectoryChange::Restore(page.era, records, published)));
+        let marks = directory_gaps::marks_of_binless(&records, &page, ledger);
+        turn.act(Action::Change(DirectoryChange::Restore(page.era, records, published, marks)));
         self.stage = Stage::PuttingBack(page, lost);
     }
 
@@ -556,9 +557,10 @@ impl DirectoryReconciler {
     }
 
     pub fn confirm(&mut self, inventory: &Inventory, turn: &mut Turn) {
-        let Stage::GivingBack(page, lost, _) = std::mem::take(&mut self.stage) else {
+        let Stage::GivingBack(page, mut lost, _) = std::mem::take(&mut self.stage) else {
             unreachable!("only a pass that has given back confirms")
         };
+        lost.bins.union_with(&directory_gaps::bins_to_confirm_with(inventory));
         self.send(page, Restoration { confirms: true, ..lost }, false, inventory, turn);
     }
 
@@ -586,8 +588,9 @@ impl DirectoryReconciler {
             (false, false) => AfterRestoring::Succeed,
         };
         let (era, records) = (page.era, lost.records());
+        let marks = directory_gaps::marks_of_binless(&lost, &page, ledger);
         self.stage = Stage::Restoring { page, records, then };
-        turn.act(Action::Change(DirectoryChange::Restore(era, lost, self.to_publish)));
+        turn.act(Action::Change(DirectoryChange::Restore(era, lost, self.to_publish, marks)));
     }
 
     pub fn on_changed(

@@ -32,6 +32,8 @@ pub enum Topic {
     Retired,
     /// The files that have had such a number, and so perhaps a receipt.
     Displaced,
+    /// The retired deposits whose records a restored directory was given without their bins.
+    Binless,
     /// Each time at which a curator has chosen to keep this deposit as its run's reading.
     Kept(Digest),
     /// Those of such times that came before this replacement was sent to release 0.4.
@@ -67,6 +69,7 @@ impl Topic {
             Topic::PolicyGivenUp => (18, Digest::default()),
             Topic::LossFound => (50, Digest::default()),
             Topic::Displaced => (52, Digest::default()),
+            Topic::Binless => (53, Digest::default()),
             Topic::LossEnded => (51, Digest::default()),
         };
         let mut mark =

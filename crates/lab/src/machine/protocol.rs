@@ -300,8 +300,8 @@ pub struct ToSeal {
 /// What brings the directory in line with the node's ledger.
 #[derive(Clone, Debug)]
 pub enum DirectoryChange {
-    /// With the number up to which it publishes.
-    Restore(Era, Restoration, u32),
+    /// With the number up to which it publishes, and the marks that the directory must have first.
+    Restore(Era, Restoration, u32, Vec<Digest>),
     /// Makes room for the ledger's records, where the directory has unpublished others.
     DropUnpublished(Era),
     Settle(Era, Settlement),

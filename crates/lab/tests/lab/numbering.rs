@@ -44,7 +44,7 @@ fn order_of_recording(is_confirmed: bool) -> Vec<Digest> {
                     events
                         .push(Event::Described(reason, files.into_iter().map(describe).collect()));
                 }
-                Action::Change(DirectoryChange::Restore(_, lost, _)) => {
+                Action::Change(DirectoryChange::Restore(_, lost, ..)) => {
                     recorded.extend(lost.deposits.iter().map(|deposit| deposit.digest));
                 }
                 Action::Record(era, NewDeposit { digest, .. }, _) => {

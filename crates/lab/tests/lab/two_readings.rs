@@ -79,7 +79,7 @@ fn a_restored_directory_gets_the_recorded_reading_and_not_that_of_a_stray_copy()
     let record = Fact::Recorded(RecordedDeposit { number: 1, digest, name, reading });
     let boot = Boot { facts: vec![Fact::Joined, record], files: vec![FILE], ..Boot::default() };
     let given = run(boot, None).into_iter().find_map(|action| match action {
-        Action::Change(DirectoryChange::Restore(_, lost, _)) => Some(lost.deposits[0].reading),
+        Action::Change(DirectoryChange::Restore(_, lost, ..)) => Some(lost.deposits[0].reading),
         _ => None,
     });
     assert_eq!(given, Some(reading));

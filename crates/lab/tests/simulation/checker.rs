@@ -125,7 +125,7 @@ impl World {
     pub fn check_numbering(&self, id: NodeId, action: &Action) {
         let deposits = match action {
             Action::Record(_, deposit, _) => std::slice::from_ref(deposit),
-            Action::Change(DirectoryChange::Restore(_, lost, _)) => &lost.deposits,
+            Action::Change(DirectoryChange::Restore(_, lost, ..)) => &lost.deposits,
             _ => return,
         };
         let node = &self.nodes[id];

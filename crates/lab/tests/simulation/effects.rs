@@ -117,7 +117,8 @@ impl World {
 
     fn serve_change(&mut self, lab: usize, change: DirectoryChange) -> Result<u32, DirectoryError> {
         match change {
-            DirectoryChange::Restore(era, lost, published) => {
+            DirectoryChange::Restore(era, lost, published, marks) => {
+                self.change_lab(lab, Some(era), LabChange::Bar(marks))?;
                 self.change_lab(lab, Some(era), LabChange::Restore(lost, published))
             }
             DirectoryChange::DropUnpublished(era) => {

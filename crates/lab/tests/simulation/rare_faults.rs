@@ -10,9 +10,7 @@ fn lab_of(nodes: usize) -> World {
     worlds().find(|world| world.nodes.len() == nodes).unwrap()
 }
 
-/// G34, which is open.
 #[test]
-#[should_panic(expected = "an answer is not exact")]
 fn a_deposit_whose_withdrawal_is_lost_everywhere_is_searched_like_any_other() {
     let mut world = lab_of(1);
     let empty = world.copy_disks();

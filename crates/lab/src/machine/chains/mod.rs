@@ -140,11 +140,16 @@ impl<'a> Chains<'a> {
 
     /// The new numbers of retired files, which the directory has yet to retire.
     pub fn to_retire_again(self) -> impl Iterator<Item = u32> {
+        self.live_and_noted(Topic::Retired)
+    }
+
+    /// The numbers of the live deposits that the notes on this topic name.
+    pub fn live_and_noted(self, topic: Topic) -> impl Iterator<Item = u32> {
         let padded = |note: Note, byte| std::array::from_fn(|at| *note.get(at).unwrap_or(&byte));
         let alike = move |it| {
             self.index.numbers.range((padded(it, 0), 0)..=(padded(it, u8::MAX), u32::MAX))
         };
-        let noted = self.ledger.notes_on(Topic::Retired).flat_map(alike).map(|it| it.1);
+        let noted = self.ledger.notes_on(topic).flat_map(alike).map(|it| it.1);
         noted.filter(move |&it| self.ledger.record(it).is_some_and(|it| self.is_live(it)))
     }
 
