@@ -1,0 +1,167 @@
+//! How a pass gives the directory what it lacks, and confirms the lab.
+
+use directory::{DepositPage, DirectoryError, MAX_DEPOSITS_AT_ONCE, RecordedDeposit, Restoration};
+
+use super::{AfterRestoring, DirectoryReconciler, Stage};
+use crate::machine::directory_gaps;
+use crate::machine::directory_read::note_agreement;
+use crate::machine::inventory::Inventory;
+use crate::machine::peers::Peers;
+use crate::machine::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
+use crate::machine::rounds::Ticket;
+use crate::machine::turn::Turn;
+
+impl DirectoryReconciler {
+    /// A lone node that has just started numbers its generated deposits on the way, many in a call.
+    /// So it does with files that prove to be those of its tip.
+    pub(super) fn describe_to_confirm(
+        &mut self,
+        page: DepositPage,
+        inventory: &Inventory,
+        peers: &Peers,
+        turn: &mut Turn,
+    ) {
+        self.describe(page, peers.count() == 0 && !self.standing.is_reconciled, inventory, turn);
+    }
+
+    pub(super) fn describe(
+        &mut self,
+        page: DepositPage,
+        is_all: bool,
+        inventory: &Inventory,
+        turn: &mut Turn,
+    ) {
+        let files = directory_gaps::to_describe(inventory, &page, is_all.then_some(self.tip));
+        if files.is_empty() {
+            return self.restore(page, Vec::new(), inventory, turn);
+        }
+        self.stage = Stage::Describing(page);
+        turn.act(Action::Describe(DescribeReason::Restoring, files));
+    }
+
+    pub fn on_described(
+        &mut self,
+        files: Vec<FileDescription>,
+        inventory: &Inventory,
+        turn: &mut Turn,
+    ) {
+        let Stage::Describing(page) = std::mem::take(&mut self.stage) else {
+            unreachable!("only what was asked for is described")
+        };
+        self.restore(page, files, inventory, turn);
+    }
+
+    fn restore(
+        &mut self,
+        page: DepositPage,
+        files: Vec<FileDescription>,
+        inventory: &Inventory,
+        turn: &mut Turn,
+    ) {
+        let ledger = inventory.ledger();
+        // A withdrawal that has come meanwhile must not go without the replacement that caused it.
+        self.to_publish = self.to_publish.max(ledger.published());
+        let lost = directory_gaps::build(inventory, &page, files, &self.losses, self.tip);
+        // The next pass confirms the lab, when the ledger's file has the new numbers.
+        let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
+        if page.is_confirmed || has_new_numbers || ledger.has_left() {
+            return self.send(page, lost, has_new_numbers, inventory, turn);
+        }
+        let must_go_first = |it: &RecordedDeposit| {
+            it.reading.provenance.replaces.is_some() || ledger.contexts().get(&it.digest).is_some()
+        };
+        if !ledger.records_after(page.count).any(must_go_first) {
+            return self.stage = Stage::GivingBack(page, lost, None);
+        }
+        // Gateways hear of them only with the confirmation, unless they take several calls.
+        let published =
+            if lost.deposits.len() > MAX_DEPOSITS_AT_ONCE { ledger.published() } else { 0 };
+        let records = Restoration { retired: Vec::new(), withdrawn: Vec::new(), ..lost.clone() };
+        let marks = directory_gaps::marks_of_binless(&records, &page, ledger);
+        turn.act(Action::Change(DirectoryChange::Restore(page.era, records, published, marks)));
+        self.stage = Stage::PuttingBack(page, lost);
+    }
+
+    /// If the pass is giving back: its tickets at the two mirrors, which it asks for only once.
+    pub fn awaited(&mut self, ask: impl FnOnce() -> [Ticket; 2]) -> Option<[Ticket; 2]> {
+        let Stage::GivingBack(_, _, tickets) = &mut self.stage else { return None };
+        Some(*tickets.get_or_insert_with(ask))
+    }
+
+    pub fn confirm(&mut self, inventory: &Inventory, turn: &mut Turn) {
+        let Stage::GivingBack(page, mut lost, _) = std::mem::take(&mut self.stage) else {
+            unreachable!("only a pass that has given back confirms")
+        };
+        lost.bins.union_with(&directory_gaps::bins_to_confirm_with(inventory));
+        self.send(page, Restoration { confirms: true, ..lost }, false, inventory, turn);
+    }
+
+    fn send(
+        &mut self,
+        page: DepositPage,
+        mut lost: Restoration,
+        has_new_numbers: bool,
+        inventory: &Inventory,
+        turn: &mut Turn,
+    ) {
+        let ledger = inventory.ledger();
+        lost.withdrawn.extend(inventory.chains().withdrawn_by(self.to_publish));
+        if ledger.has_left() {
+            // A peer has just said so. Gateways would cover a lab that was confirmed now.
+            self.stage = Stage::Idle;
+            return self.request();
+        }
+        let retires_more =
+            lost.withdrawn.iter().chain(&lost.retired).any(|&number| !ledger.is_retired(number))
+                || !ledger.retired().starts_with(&page.retired);
+        let then = match (lost.has_records(), retires_more || has_new_numbers) {
+            (_, true) => AfterRestoring::Read,
+            (true, false) => AfterRestoring::SearchAndRead,
+            (false, false) => AfterRestoring::Succeed,
+        };
+        let (era, records) = (page.era, lost.records());
+        let marks = directory_gaps::marks_of_binless(&lost, &page, ledger);
+        self.stage = Stage::Restoring { page, records, then };
+        turn.act(Action::Change(DirectoryChange::Restore(era, lost, self.to_publish, marks)));
+    }
+
+    pub fn on_changed(
+        &mut self,
+        outcome: Result<(), DirectoryError>,
+        inventory: &mut Inventory,
+        turn: &mut Turn,
+    ) {
+        if outcome.is_ok() && matches!(self.stage, Stage::Restoring { .. }) {
+            let count = inventory.chains().without_doubles(self.to_publish);
+            inventory.ledger_mut().note_published(count);
+        }
+        match (std::mem::take(&mut self.stage), outcome) {
+            (
+                Stage::Restoring { page, .. } | Stage::PuttingBack(page, _),
+                Err(DirectoryError::OtherRules),
+            ) if !page.is_confirmed => {
+                self.drop_unpublished(page.era, turn);
+            }
+            (_, Err(error)) => self.on_error(error, inventory, turn),
+            (Stage::Restoring { page, then: AfterRestoring::Succeed, .. }, _) => {
+                self.succeed(&page, inventory, turn);
+            }
+            (Stage::Restoring { page, records, then }, _) => {
+                let restored_through = records.last().map_or(0, |last| last.number);
+                let do_all_fit = records.into_iter().all(|record| inventory.append(record, turn));
+                if do_all_fit {
+                    note_agreement(&page, restored_through, inventory.ledger_mut());
+                }
+                if do_all_fit && then == AfterRestoring::SearchAndRead {
+                    self.reconcile(page.era);
+                }
+                inventory.ledger_mut().join();
+                self.request();
+            }
+            (Stage::PuttingBack(page, lost), _) => self.stage = Stage::GivingBack(page, lost, None),
+            (Stage::Preparing, _) => self.request(),
+            (Stage::Leaving, _) => self.end_pass(turn),
+            _ => unreachable!("only a change that began can end"),
+        }
+    }
+}
