@@ -61,6 +61,8 @@ We had rejected a count beside the node's key for the cost of its write. It runs
 
 A tip that cannot be written within 2 s holds up no receipt, since an older tip knows less and nothing false.
 
+On a busy machine, with a debug build, a small deposit's median took 7 to 17 ms without the tip and 9 to 26 ms with it. Eight at once gave 308 to 499 a second without, and 246 to 426 with. That was three runs each, and the noise is as large as the difference.
+
 ## Limits
 
 - A lab that the backup does not know has no doubt. Its tip still shows a loss.

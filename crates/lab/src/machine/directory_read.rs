@@ -142,7 +142,7 @@ pub fn note_agreement(page: &DepositPage, through: u32, ledger: &mut Ledger) {
 }
 
 /// The ledger's files from there on will be adopted.
-fn give_way(dispute: Dispute, inventory: &mut Inventory, turn: &mut Turn) {
+pub fn give_way(dispute: Dispute, inventory: &mut Inventory, turn: &mut Turn) {
     tracing::error!(deposit = dispute.number, "the directory has given a number to another file");
     inventory.truncate(dispute.number - 1, turn);
 }

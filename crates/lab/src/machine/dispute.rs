@@ -4,6 +4,9 @@
 //! stands, if it is sure to be committed. A ledger's always is, but a directory's unpublished record
 //! may be from a deposed leader's tail. For that reason the ledger's is also the later within one era.
 //! Eras have random names, and are ordered only where one is known to descend from another.
+//!
+//! Where none of that decides, the ledger's record gives way if neither the directory nor any node's
+//! [tip](super::tip) has its number published.
 
 use directory::{DepositPage, Dispute, RecordedDeposit, Side};
 use library::Digest;

@@ -37,7 +37,7 @@ pub struct Ledger {
     /// Those hashes as pins name them, which searches share.
     hashes: Arc<Vec<HistoryHash>>,
     numbers: HashMap<Digest, u32>,
-    /// The directory is known to have published so many of the records. The file does not say.
+    /// The directory is known to have published so many of the records. Only the tip saves that.
     published: u32,
     /// In the order in which the directory retired them.
     retired: Arc<[u32]>,

@@ -34,6 +34,8 @@ pub enum Topic {
     Displaced,
     /// The retired deposits whose records a restored directory was given without their bins.
     Binless,
+    /// Some node has failed to save its [tip](super::tip) in time.
+    TipUnsaved,
     /// Each time at which a curator has chosen to keep this deposit as its run's reading.
     Kept(Digest),
     /// Those of such times that came before this replacement was sent to release 0.4.
@@ -70,6 +72,7 @@ impl Topic {
             Topic::LossFound => (50, Digest::default()),
             Topic::Displaced => (52, Digest::default()),
             Topic::Binless => (53, Digest::default()),
+            Topic::TipUnsaved => (54, Digest::default()),
             Topic::LossEnded => (51, Digest::default()),
         };
         let mut mark =

@@ -48,11 +48,11 @@ fn lacks(ledger: &Ledger, seen: Sighting) -> bool {
 
 impl LossReporter {
     /// A lone node's tip may be as old as the backup of its keys, and no peer has a later one.
-    pub fn new(ledger: &Ledger, tip: &Tip, peers: usize) -> LossReporter {
+    pub fn new(ledger: &Ledger, tip: Option<&Tip>, peers: usize) -> LossReporter {
         LossReporter {
-            lacks_ledger: !ledger.has_joined() && (peers == 0 || *tip == Tip::default()),
-            seen: tip.sightings().collect(),
-            corrections: tip.corrections.clone(),
+            lacks_ledger: !ledger.has_joined() && (peers == 0 || tip.is_none()),
+            seen: tip.into_iter().flat_map(Tip::sightings).collect(),
+            corrections: tip.map(|it| it.corrections.clone()).unwrap_or_default(),
             is_calling: false,
             retry_at: None,
         }

@@ -119,7 +119,7 @@ pub struct Boot {
     /// A name that no other start of any node has. It signs the changes of policy.
     pub author: String,
     pub decisions: Decisions,
-    pub tip: Tip,
+    pub tip: Option<Tip>,
     pub facts: Vec<Fact>,
     /// The ledger file has no damaged line, and can be appended to.
     pub is_ledger_whole: bool,
@@ -144,8 +144,12 @@ impl LabMachine {
             (Ledger::from_facts(boot.facts, boot.is_ledger_whole), Turn::at(now));
         ledger.contexts_mut().held_mut().sign(&boot.author);
         lost_contexts::recall(&mut ledger);
+        let published = boot.tip.as_ref().map(|tip| tip.published);
+        if let Some(known) = published.filter(|it| ledger.history_at(it.deposits) == Some(*it)) {
+            ledger.note_published(known.deposits);
+        }
         let mut services = Services {
-            loss_reporter: LossReporter::new(&ledger, &boot.tip, boot.peers),
+            loss_reporter: LossReporter::new(&ledger, boot.tip.as_ref(), boot.peers),
             inventory: Inventory::new(ledger, boot.files, boot.index),
             saver: Default::default(),
             bars: Default::default(),
@@ -154,7 +158,7 @@ impl LabMachine {
             loss_marks: Default::default(),
             peers: Peers::new(boot.peers),
             silent_peer: Default::default(),
-            reconciler: DirectoryReconciler::new(boot.tip.published, boot.peers),
+            reconciler: DirectoryReconciler::new(published, boot.peers),
             tip: TipKeeper::new(boot.tip),
             publisher: Default::default(),
             indexer: Default::default(),
@@ -309,7 +313,7 @@ impl LabMachine {
             }
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
-            Event::TipSaved(outcome) => services.tip.on_saved(outcome),
+            Event::TipSaved(outcome) => services.tip.on_saved(outcome, inventory.ledger_mut()),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
             Event::IndexChecked(outcome) => upkeep.index_check.on_checked(outcome, inventory, turn),
             Event::Discarded(outcome) => upkeep.set_aside.discarder.on_discarded(outcome, turn),

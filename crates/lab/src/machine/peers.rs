@@ -214,6 +214,14 @@ impl Peers {
         self.all.iter().any(|peer| peer.version.is_some_and(|it| it < net::Level::THIRD))
     }
 
+    /// Whether each has said that it knows of no published deposit with this number. One of 0.4.0
+    /// forgets that when it restarts.
+    pub fn have_all_published_less(&self, ticket: Ticket, number: u32) -> bool {
+        let has_less = |peer: &Peer| peer.summary.as_ref().is_some_and(|it| it.published < number);
+        self.all.iter().all(|peer| peer.answered >= ticket && has_less(peer))
+            && !self.has_one_of_earlier_release()
+    }
+
     /// A node that `has_caught_up` does not wait for one that has fallen silent since it said so.
     pub fn does_any_suspect_a_loss(&self, has_caught_up: bool) -> bool {
         self.all.iter().any(|peer| peer.suspects_a_loss && !(has_caught_up && peer.is_down))

@@ -3,6 +3,7 @@
 //! [reports what is lost](super::loss_reporter).
 //!
 //! A curator is told that something is safe only once the tip has it, unless that cannot be written.
+//! The lab then gets a mark. So in a lab without that mark, a number that no tip has has no receipt.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,13 +13,28 @@ use library::Digest;
 use spectra::History;
 
 use super::ledger::Ledger;
+use super::line_marks::Topic;
 use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
 use super::turn::Turn;
 
+/// A curator may be told of something that no tip has.
+pub fn distrust_tips(ledger: &mut Ledger) {
+    ledger.note(Topic::TipUnsaved, Default::default());
+}
+
+/// No curator may be told of anything until this is over, or a restart could forget the mark.
+pub fn is_distrust_unsaved(ledger: &Ledger) -> bool {
+    ledger.is_withdrawal_unsaved(&Topic::TipUnsaved.with(Default::default()))
+}
+
+pub fn are_tips_trusted(ledger: &Ledger) -> bool {
+    !ledger.has_note(Topic::TipUnsaved, Default::default())
+}
+
 /// Keeps the tip's file up to date.
 pub struct TipKeeper {
-    written: Tip,
+    written: Option<Tip>,
     corrections: BTreeMap<Digest, ContextVersion>,
     /// The ledger's published deposits, retirements and count of withdrawals at the latest look.
     seen: Option<(History, Arc<[u32]>, usize)>,
@@ -28,8 +44,8 @@ pub struct TipKeeper {
 }
 
 impl TipKeeper {
-    pub fn new(found: Tip) -> TipKeeper {
-        let corrections = found.corrections.iter().copied().collect();
+    pub fn new(found: Option<Tip>) -> TipKeeper {
+        let corrections = found.iter().flat_map(|it| &it.corrections).copied().collect();
         let (seen, writes, is_writing, has_failed) = Default::default();
         TipKeeper { written: found, corrections, seen, writes, is_writing, has_failed }
     }
@@ -75,8 +91,8 @@ impl TipKeeper {
             corrections: self.corrections.iter().map(|(digest, it)| (*digest, *it)).collect(),
         };
         self.writes.begin();
-        if tip != self.written || self.has_failed && is_awaited {
-            (self.written, self.is_writing) = (tip.clone(), true);
+        if Some(&tip) != self.written.as_ref() || self.has_failed && is_awaited {
+            (self.written, self.is_writing) = (Some(tip.clone()), true);
             turn.act(Action::SaveTip(tip));
         } else {
             self.writes.end(true);
@@ -86,11 +102,12 @@ impl TipKeeper {
         }
     }
 
-    pub fn on_saved(&mut self, outcome: Result<(), String>) {
+    pub fn on_saved(&mut self, outcome: Result<(), String>, ledger: &mut Ledger) {
         assert!(std::mem::take(&mut self.is_writing), "only a write that began can end");
         self.writes.end(outcome.is_ok());
         let had_failed = std::mem::replace(&mut self.has_failed, outcome.is_err());
         if let (Err(error), false) = (outcome, had_failed) {
+            distrust_tips(ledger);
             tracing::warn!(
                 error,
                 "cannot save the lab's tip, so a restore of both `data_dir` and the directory may go \

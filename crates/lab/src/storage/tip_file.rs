@@ -28,19 +28,17 @@ impl TipFile {
     }
 
     /// Blocks. A node without its tip knows less, and nothing false.
-    pub fn read(&self) -> Tip {
+    pub fn read(&self) -> Option<Tip> {
         let parse = |bytes: Vec<u8>| {
             let (sum, text) =
                 str::from_utf8(&bytes).ok()?.trim_end().split_once(char::is_whitespace)?;
             serde_json::from_str(text).ok().filter(|_| sum == self.checksum(text))
         };
-        let tip = synced_file::read(&self.path)
-            .ok()
-            .and_then(|it| it.map_or(Some(Tip::default()), parse));
-        tip.unwrap_or_else(|| {
+        let tip = synced_file::read(&self.path).transpose()?.ok().and_then(parse);
+        if tip.is_none() {
             tracing::warn!(path = ?self.path, "the tip is unreadable or another lab's, and is ignored");
-            Tip::default()
-        })
+        }
+        tip
     }
 
     /// Durable when it returns.
@@ -63,10 +61,10 @@ mod tests {
             vec![([1; 32], directory::ContextVersion { counter: u64::MAX, author: 7 })];
         let tip = Tip { withdrawn: vec![3], corrections, ..Tip::default() };
         of(1, "mesh").write(&tip).unwrap();
-        assert_eq!(of(1, "mesh\r\n").read(), tip);
-        assert_eq!([of(2, "mesh").read(), of(1, "other").read()], [Tip::default(), Tip::default()]);
+        assert_eq!(of(1, "mesh\r\n").read(), Some(tip));
+        assert_eq!([of(2, "mesh").read(), of(1, "other").read()], [None, None]);
         let text = std::fs::read_to_string(of(1, "mesh").path).unwrap();
         std::fs::write(of(1, "mesh").path, text.replace("[3]", "[4]")).unwrap();
-        assert_eq!(of(1, "mesh").read(), Tip::default());
+        assert_eq!(of(1, "mesh").read(), None);
     }
 }

@@ -158,7 +158,7 @@ impl World {
         self.assert_durable(lab, 2, |disk| {
             disk.records().any(|record| record == (number as usize - 1, &digest))
         });
-        let has_tip = self.nodes[node].tip.published.deposits >= number;
+        let has_tip = self.nodes[node].tip.iter().any(|it| it.published.deposits >= number);
         let may_be_late = self.has_been_slow || self.promises[lab].has_lost_a_disk;
         assert!(has_tip || may_be_late, "a receipt comes before its tip");
         let promises = &mut self.promises[lab];

@@ -202,8 +202,10 @@ impl World {
                 }
                 let subject =
                     ContextOf::Deposit(DepositName { number, digest: Some(digest) }, None);
-                let mut tips =
-                    self.labs[lab].iter().flat_map(|&it| &self.nodes[it].tip.corrections);
+                let mut tips = self.labs[lab]
+                    .iter()
+                    .flat_map(|&it| &self.nodes[it].tip)
+                    .flat_map(|it| &it.corrections);
                 self.count(
                     match tips.any(|it| it.0 == digest)
                         && self.contexts.lost.contains(&(lab, digest))

@@ -30,7 +30,7 @@ pub struct Disk {
     pub is_ledger_whole: bool,
     pub is_from_backup: bool,
     /// In a backup: what lay beside the node's key, in case the whole machine goes back.
-    pub tip: Tip,
+    pub tip: Option<Tip>,
     pub name_keys: BTreeSet<String>,
     /// The files that the node has an order to adopt.
     pub generated: Vec<Digest>,

@@ -194,7 +194,7 @@ impl World {
                 });
             }
             Action::SaveTip(tip) => {
-                node.tip = tip;
+                node.tip = Some(tip);
                 self.on_disk(id, move |world| world.send(id, Event::TipSaved(Ok(()))));
             }
             Action::Install(deposits) => {

@@ -84,14 +84,20 @@ fn during_a_handover_a_lab_either_confirms_nothing_or_is_not_covered_through_its
     }
 }
 
-#[test]
-#[should_panic(expected = "an answer lacks a saved deposit")]
-fn without_a_handover_the_old_machine_gives_stale_answers() {
-    move_across_a_cut(labs_of(1).next().unwrap(), 1, Held::Nothing);
+/// The checker names whichever change falls due first.
+fn expect_a_stale_answer(nodes: usize, held: Held) {
+    let scene = || move_across_a_cut(labs_of(nodes).next().unwrap(), 1, held);
+    let fault = *std::panic::catch_unwind(scene).unwrap_err().downcast::<String>().unwrap();
+    let stale = ["an answer lacks a saved deposit", "a withdrawn deposit is back"];
+    assert!(stale.contains(&fault.as_str()), "{fault}");
 }
 
 #[test]
-#[should_panic(expected = "an answer lacks a saved deposit")]
+fn without_a_handover_the_old_machine_gives_stale_answers() {
+    expect_a_stale_answer(1, Held::Nothing);
+}
+
+#[test]
 fn so_it_does_if_a_peer_can_count_on_the_new_machine() {
-    move_across_a_cut(labs_of(2).next().unwrap(), 1, Held::Curators);
+    expect_a_stale_answer(2, Held::Curators);
 }

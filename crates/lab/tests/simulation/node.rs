@@ -65,7 +65,7 @@ pub struct Node {
     pub disk: Disk,
     pub backups: Vec<Disk>,
     pub policy_file: PolicyFile,
-    pub tip: Tip,
+    pub tip: Option<Tip>,
     /// Those that lie beside its private key.
     pub name_keys: BTreeSet<String>,
     /// What the index claims to hold, for a large one is treated differently.
@@ -93,7 +93,7 @@ impl Node {
             disk: Disk::default(),
             backups: vec![Disk::default()],
             policy_file: PolicyFile::default(),
-            tip: Tip::default(),
+            tip: None,
             name_keys: BTreeSet::new(),
             spectra: 0,
             is_disk_full: false,

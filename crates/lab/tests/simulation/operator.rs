@@ -18,14 +18,10 @@ impl World {
             let promises = &self.promises[lab];
             let has_receipt =
                 |file| promises.receipts.iter().any(|it| (it.0, it.1) == (number, file));
-            // The races of readings restore the directory amid deposits, again and again. So they
-            // meet F783, which is open. That excuses neither two readings of one file, nor a receipt.
-            let may_be_f783 = self.readings.is_planned
-                && in_directory != in_ledger
-                && !has_receipt(in_directory)
-                && !has_receipt(in_ledger);
             assert!(
-                may_be_f783 || promises.has_lost_a_disk || self.directory.tails.was_any_restored(),
+                promises.has_lost_a_tip
+                    || promises.has_lost_a_disk
+                    || self.directory.tails.was_any_restored(),
                 "an ordinary restore needs an operator"
             );
             // A real operator is shown only the first number that differs.

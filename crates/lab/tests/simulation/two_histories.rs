@@ -415,9 +415,7 @@ fn an_emptied_node_and_a_stale_one_do_not_outvote_a_receipt() {
     }
 }
 
-/// A known issue: nothing is lost, but the lab waits for `lab settle`.
 #[test]
-#[should_panic(expected = "an ordinary restore needs an operator")]
 fn two_numbers_that_were_never_published_need_no_operator() {
     for mut world in labs_of_three() {
         world.lose_the_first_nodes_record();
@@ -427,6 +425,6 @@ fn two_numbers_that_were_never_published_need_no_operator() {
         (1..3).for_each(|node| world.stop_node(node, false));
         world.directory.begin_era();
         world.start_lab();
-        world.settle_disputes(0);
+        world.await_recovery();
     }
 }

@@ -4,7 +4,9 @@
 use directory::{DirectoryError, Dispute, Era, Settlement};
 
 use super::{DirectoryReconciler, Stage};
-use crate::machine::directory_read::{adopt_doubted, agreed_count, report_loss, rescue_losers};
+use crate::machine::directory_read::{
+    adopt_doubted, agreed_count, give_way, report_loss, rescue_losers,
+};
 use crate::machine::dispute::{log_readings, undecided};
 use crate::machine::inventory::Inventory;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
@@ -13,6 +15,7 @@ use crate::machine::protocol::{Action, DirectoryChange};
 use crate::machine::refusal::Refusal;
 use crate::machine::saver::LedgerSaver;
 use crate::machine::sync_message::LedgerTrust;
+use crate::machine::tip::are_tips_trusted;
 use crate::machine::turn::Turn;
 
 impl DirectoryReconciler {
@@ -60,6 +63,16 @@ impl DirectoryReconciler {
         } else if peers.quorum(ticket, has_caught_up).may_confirm() {
             let mut page = std::mem::take(page);
             self.vouching.on_heard(peers.quorum(ticket, has_caught_up).have_enough_caught_up());
+            let has_no_receipt = |it: &Dispute| {
+                (page.published + 1..=self.count_before_read).contains(&it.number)
+                    && self.tip.is_some_and(|tip| tip.deposits < it.number)
+                    && inventory.ledger().published() < it.number
+                    && are_tips_trusted(inventory.ledger())
+                    && peers.have_all_published_less(ticket, it.number)
+            };
+            if let Some(dispute) = undecided(inventory.ledger(), &page).filter(has_no_receipt) {
+                give_way(dispute, inventory, turn);
+            }
             if let Some(dispute) = undecided(inventory.ledger(), &page) {
                 if dispute.number > self.count_before_read {
                     // A peer has brought that record since, and it may be newer than the page.

@@ -112,13 +112,13 @@ pub struct DirectoryReconciler {
     /// As of the node's first read, or later.
     pub losses: Losses,
     /// The deposits of the tip with which the node started.
-    tip: History,
+    tip: Option<History>,
     peers: usize,
     pub vouching: Vouching,
 }
 
 impl DirectoryReconciler {
-    pub fn new(tip: History, peers: usize) -> DirectoryReconciler {
+    pub fn new(tip: Option<History>, peers: usize) -> DirectoryReconciler {
         DirectoryReconciler { tip, peers, ..Default::default() }
     }
 

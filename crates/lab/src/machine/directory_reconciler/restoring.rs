@@ -31,7 +31,11 @@ impl DirectoryReconciler {
         inventory: &Inventory,
         turn: &mut Turn,
     ) {
-        let files = directory_gaps::to_describe(inventory, &page, is_all.then_some(self.tip));
+        let files = directory_gaps::to_describe(
+            inventory,
+            &page,
+            is_all.then(|| self.tip.unwrap_or_default()),
+        );
         if files.is_empty() {
             return self.restore(page, Vec::new(), inventory, turn);
         }
@@ -61,7 +65,13 @@ impl DirectoryReconciler {
         let ledger = inventory.ledger();
         // A withdrawal that has come meanwhile must not go without the replacement that caused it.
         self.to_publish = self.to_publish.max(ledger.published());
-        let lost = directory_gaps::build(inventory, &page, files, &self.losses, self.tip);
+        let lost = directory_gaps::build(
+            inventory,
+            &page,
+            files,
+            &self.losses,
+            self.tip.unwrap_or_default(),
+        );
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
         if page.is_confirmed || has_new_numbers || ledger.has_left() {

@@ -16,6 +16,7 @@ use crate::machine::ledger_copies::{LedgerCopies, Needed};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
+use crate::machine::tip::{distrust_tips, is_distrust_unsaved};
 use crate::machine::turn::Turn;
 
 /// Outlasts a change of the directory's leader.
@@ -53,7 +54,13 @@ impl Confirmation {
             return Some(Err(Refusal::Directory(error)));
         }
         let tip_by = *self.tip_by.get_or_insert(turn.after(TIP_TIMEOUT));
-        (services.tip.is_over(self.tip) || turn.has_reached(tip_by)).then_some(Ok(()))
+        if !services.tip.is_over(self.tip) {
+            turn.has_reached(tip_by).then(|| distrust_tips(inventory.ledger_mut()))?;
+        }
+        match is_distrust_unsaved(inventory.ledger()) {
+            true => saver.is_failing().then_some(Err(Refusal::Unsaved)),
+            false => Some(Ok(())),
+        }
     }
 }
 
