@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::access::AccessStore;
 use crate::driver::Driver;
-use crate::machine::{Request, Response};
+use crate::machine::{Event, Request, Response};
 use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::replication::{budgets, notices, withdrawn_hashes};
 use crate::storage::disk_watch::DiskHangs;
@@ -108,6 +108,7 @@ impl PeerService {
     }
 
     async fn keep(&self, link: &mut PeerLink, digest: Digest) -> Result<(), LinkError> {
+        self.driver.send(Event::CopyWanted(digest));
         if !self.driver.query(|machine| machine.may_keep(&digest)) {
             return Err(LinkError::Withheld);
         }

@@ -50,6 +50,7 @@ impl Discarder {
                         if self.files.is_empty() {
                             Stage::Idle
                         } else {
+                            inventory.unnumbered.erasing = self.files.clone();
                             turn.act(Action::Discard(self.files.clone()));
                             Stage::Erasing
                         }

@@ -224,6 +224,7 @@ impl LabMachine {
             Event::Notice(notice) => upkeep.on_notice(notice, services),
             Event::UploadBegan => inventory.uploads += 1,
             Event::UploadEnded => inventory.uploads -= 1,
+            Event::CopyWanted(digest) => inventory.unnumbered.await_request(digest, turn),
             Event::File { digest, is_held } => {
                 if !is_held {
                     upkeep.set_aside.on_gone(&digest);
@@ -316,7 +317,10 @@ impl LabMachine {
             Event::TipSaved(outcome) => services.tip.on_saved(outcome, inventory.ledger_mut()),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
             Event::IndexChecked(outcome) => upkeep.index_check.on_checked(outcome, inventory, turn),
-            Event::Discarded(outcome) => upkeep.set_aside.discarder.on_discarded(outcome, turn),
+            Event::Discarded(outcome) => {
+                inventory.unnumbered.erasing.clear();
+                upkeep.set_aside.discarder.on_discarded(outcome, turn)
+            }
             Event::IndexCleared => indexer.on_cleared(),
             Event::Erased(store, outcome) => {
                 upkeep.erasers[store as usize].on_erased(outcome, inventory, turn);

@@ -120,6 +120,8 @@ pub enum Event {
     UploadBegan,
     /// It was saved, refused or cut off.
     UploadEnded,
+    /// A peer asks this node to keep a file, and will count on the copy that it may have already.
+    CopyWanted(Digest),
     /// A deposit's file was written or read, and the log now holds it whole, or does not.
     File {
         digest: Digest,

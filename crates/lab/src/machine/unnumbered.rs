@@ -26,6 +26,8 @@ pub struct Unnumbered {
     to_adopt: BTreeSet<Digest>,
     /// Those of the set aside whose digests another upload needs.
     to_erase: BTreeSet<Digest>,
+    /// The disk has been told to erase these, and may do so even if they are sent again meanwhile.
+    pub erasing: Vec<Digest>,
     /// Counts the files that have been set aside, and the orders to erase one.
     pub arrivals: u64,
     /// Why adopting has last failed, and how often it has.

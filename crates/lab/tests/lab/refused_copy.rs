@@ -22,6 +22,7 @@ fn refusal(answer: fn(SyncMessage) -> Option<Result<SyncMessage, String>>) -> Re
     for step in 0..100 {
         now.monotonic += Duration::from_millis(100);
         let request = deposit.take_if(|_| step == 15).map(Submission::of).map(Request::Deposit);
+        due.extend(request.is_some().then_some(Event::File { digest: FILE, is_held: true }));
         due.extend(request.map(|request| Event::Request(DEPOSIT, request)));
         let events = std::mem::replace(&mut due, vec![Event::Timer]);
         for action in events.into_iter().flat_map(|event| machine.handle(event, now)) {

@@ -30,7 +30,9 @@ fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
     let mut due = Vec::new();
     for step in 0..40 {
         now.monotonic += Duration::from_millis(100);
-        let request = deposit.take_if(|_| step == 10).map(Submission::of).map(Request::Deposit);
+        let sent = deposit.take_if(|_| step == 10);
+        due.extend(sent.iter().map(|it| Event::File { digest: it.digest, is_held: true }));
+        let request = sent.map(Submission::of).map(Request::Deposit);
         due.extend(request.map(|request| Event::Request(RequestId(1), request)));
         let events = std::mem::replace(&mut due, vec![Event::Timer]);
         for action in events.into_iter().flat_map(|event| machine.handle(event, now)) {

@@ -334,14 +334,17 @@ impl World {
     fn offer(&mut self, id: NodeId, peer: PeerId, digest: Digest) {
         let node = &self.nodes[id];
         let (other, sent) = (node.peers[peer], node.disk.reading_of(&digest));
-        let serve = move |world: &mut World, caller| match (&world.nodes[other].running, sent) {
-            (Some(running), Some(sent)) if running.machine.may_keep(&digest) => {
-                world.require_recorded_reading(other, digest);
-                world.store_file(other, (digest, sent), move |world, _| {
-                    world.reply(caller, world.nodes[other].disk.reading_of(&digest))
-                });
+        let serve = move |world: &mut World, caller| {
+            world.send(other, Event::CopyWanted(digest));
+            match (&world.nodes[other].running, sent) {
+                (Some(running), Some(sent)) if running.machine.may_keep(&digest) => {
+                    world.require_recorded_reading(other, digest);
+                    world.store_file(other, (digest, sent), move |world, _| {
+                        world.reply(caller, world.nodes[other].disk.reading_of(&digest))
+                    });
+                }
+                _ => world.reply(caller, None),
             }
-            _ => world.reply(caller, None),
         };
         self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, kept| {
             world.send(id, Event::Offered { peer, digest, kept: kept.flatten() });

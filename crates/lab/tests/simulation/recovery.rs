@@ -16,6 +16,8 @@ use crate::world::{World, ms, trace};
 const SECONDS_TO_RECOVER: u32 = 60;
 /// A node that has just started lacks contexts too, and nobody must help it.
 const SECONDS_TO_FIND_CONTEXTS: u32 = 45;
+/// An adopted replacement waits for such a context, and its predecessor is erased only afterwards.
+const SECONDS_AFTER_CONTEXTS: u32 = 15;
 /// No curator has sent it before.
 const LAST_FILE: u8 = 255;
 
@@ -44,7 +46,11 @@ impl World {
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };
             trace!(self, "recovery: {fault}");
-            assert!(second < SECONDS_TO_RECOVER, "the mesh does not recover: {fault}");
+            let was_given = ["contexts given again", "lost corrections that a tip has shown"];
+            let is_late = self.tally.contains_key("adoptions")
+                && was_given.iter().any(|it| self.tally.contains_key(it));
+            let limit = SECONDS_TO_RECOVER + if is_late { SECONDS_AFTER_CONTEXTS } else { 0 };
+            assert!(second < limit, "the mesh does not recover: {fault}");
         }
     }
 

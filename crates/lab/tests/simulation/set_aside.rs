@@ -1,9 +1,9 @@
 //! Scenes in which a node finds files that have no number.
 
 use spectra::Provenance;
-use spectramesh_lab::machine::{DepositName, Health, Request, Response};
+use spectramesh_lab::machine::{DepositName, Health, Request, Response, Submission};
 
-use crate::files::digest;
+use crate::files::{describe, digest};
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{World, ms};
 
@@ -71,5 +71,25 @@ fn a_withdrawal_erases_the_unfinished_uploads_of_its_run_and_no_others() {
         world.request(0, withdrawal, |_, outcome| assert!(outcome.is_ok()));
         world.run_for(ms(12_000));
         assert!(world.nodes[0].disk.files.keys().eq([&digest(3)]));
+    }
+}
+
+#[test]
+fn a_file_that_is_sent_again_while_it_is_discarded_gets_no_receipt_without_being_kept() {
+    for (mut world, moment) in worlds().zip(0..) {
+        world.nodes[0].disk.write_file(digest(1), Provenance::default());
+        world.start_lab_on(world.copy_disks());
+        world.promises[0].has_lost_a_disk = false;
+        world.request(0, Request::Discard(digest(1)), |_, _| ());
+        world.run_for(ms(moment));
+        world.request(
+            0,
+            Request::Deposit(Submission::of(describe(digest(1)))),
+            |world, outcome| {
+                assert!(outcome.is_err() || world.nodes[0].disk.files.contains_key(&digest(1)));
+            },
+        );
+        world.run_for(ms(5000));
+        world.save([1]);
     }
 }

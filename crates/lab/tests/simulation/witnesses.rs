@@ -161,6 +161,7 @@ impl World {
             self.release_witnesses(lab);
             if has_lost_deposits && self.random.random() {
                 let node = self.labs[lab][0];
+                self.count("adoptions");
                 self.at_node(node, move |world, node| {
                     world.request(node, Request::Adopt, |_, _| ())
                 });

@@ -219,7 +219,12 @@ impl Commit {
         turn: &mut Turn,
     ) -> Result<Option<u32>, Refusal> {
         let digest = self.submission.deposit.digest;
-        refuse_removed(&digest, services.inventory.ledger())?;
+        let inventory = &services.inventory;
+        refuse_removed(&digest, inventory.ledger())?;
+        let is_gone = !inventory.holds(&digest) && inventory.ledger().number_of(&digest).is_none();
+        if is_gone || inventory.unnumbered.erasing.contains(&digest) {
+            return Err(Refusal::EarlierUpload);
+        }
         loop {
             let Services { inventory, saver, peers, reconciler, publisher, indexer, .. } = services;
             let known =
