@@ -783,6 +783,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O23 | [`admin found` keeps a key that 0.3.0 wrote over](O23-found-keeps-a-key-that-0-3-0-overwrote.md) |
 | O20 | [A node that was paused while all replicas moved does not find them](O20-paused-node-loses-the-moved-replicas.md) |
 | O25 | [A restored registrar tells restored replicas their old addresses](O25-restored-registrar-tells-old-addresses.md) |
+| W140 | [A restart of the directory lets a gateway cover a lab that it was about to find damaged](W140-restart-ends-a-doubt.md) |
 | S49 | [A second restore lets a gateway cover a lab that it was about to find damaged](S49-second-restore-ends-a-doubt.md) |
 | O24 | [`join` refuses the same peers in another order](O24-join-refuses-the-same-peers-in-another-order.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |

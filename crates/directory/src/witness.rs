@@ -45,7 +45,7 @@ pub struct Witness {
     latest: BTreeMap<LabId, Seen>,
     doubts: BTreeMap<LabId, Seen>,
     confirmed: BTreeSet<LabId>,
-    /// They were doubted when the directory went back again, and have not been confirmed since. The
+    /// They were doubted when the directory restarted again, and have not been confirmed since. The
     /// gateway may have seen two histories of such a lab, which could vouch for only one.
     unjudged: BTreeSet<LabId>,
     losses: Losses,
@@ -109,6 +109,8 @@ impl Witness {
     fn note(&mut self, lab: &LabUpdate) {
         if lab.is_confirmed || lab.revoked {
             self.unjudged.remove(&lab.id);
+        } else if self.confirmed.contains(&lab.id) && self.doubts.contains_key(&lab.id) {
+            self.unjudged.insert(lab.id);
         }
         let seen = self.latest.entry(lab.id).or_default();
         if lab.history.deposits == lab.deposits {

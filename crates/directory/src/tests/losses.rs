@@ -83,3 +83,17 @@ fn an_acceptance_answers_only_earlier_sightings_and_outlasts_a_restart() {
         assert!(is_found([1, 2], known), "the same thing can be lost twice");
     }
 }
+
+#[test]
+fn a_lab_that_awaits_its_verdict_stays_withheld_when_the_directory_restarts() {
+    let mut state = state::State::default();
+    state.apply(Command::AddLabs(vec![new_lab(0)])).unwrap();
+    let seen = [(LabId(0), history_of(1..=2))].into();
+    let mut witness = Witness::new((seen, Vec::new()), Losses::default());
+    for is_confirmed in [true, false] {
+        let mut page = state.changes_since(0, usize::MAX);
+        page.labs[0].is_confirmed = is_confirmed;
+        witness.on_page(&mut page);
+        assert!(witness.doubted().eq([LabId(0)]));
+    }
+}
