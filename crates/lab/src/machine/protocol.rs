@@ -266,7 +266,7 @@ pub struct RecordTerms {
     pub context: Option<VersionedContext>,
 }
 
-/// What the lab is [known to have confirmed](super::tip). Files hold this type.
+/// What the lab is known to have confirmed. Files hold this type.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tip {
     pub published: History,

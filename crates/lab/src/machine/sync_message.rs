@@ -49,7 +49,7 @@ pub struct SyncMessage {
     /// In an answer: all that the summary says is on the sender's disk.
     pub is_saved: bool,
     /// In an answer: the sender holds or is receiving a file that has no number yet. If it is not
-    /// reconciled: it [suspects a loss](super::loss_reporter) that the directory has yet to hear of.
+    /// reconciled: it suspects a loss that the directory has yet to hear of.
     pub holds_unsettled: bool,
     /// The count and the running hash of the records that come before `records`.
     pub base: (u32, [u8; 32]),

@@ -66,7 +66,7 @@ pub enum Verdict {
     Same,
     /// The upload takes the place of the deposit's missing file.
     Restores,
-    /// It becomes a new deposit if [its scans](judge_copies) allow that, perhaps in place of this
+    /// It becomes a new deposit if its scans allow that, perhaps in place of this
     /// earlier reading of the same files.
     Compare(Option<Digest>),
     /// With the deposits that no later upload is asked about.
@@ -181,7 +181,7 @@ impl LabMachine {
         to_compare(sender, &self.services.inventory)
     }
 
-    /// See [`judge_copies`].
+    /// Judges an upload by what its scans have been compared with.
     pub fn judge_copies(
         &self,
         upload: &Upload,
