@@ -15,7 +15,7 @@ def start(*arguments):
     return mesh.spawn([BINARY, *arguments])
 
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     backup, home, invitation = Path(scratch, "backup"), Path(scratch, "rogue"), Path(scratch, "invitation")
     shutil.copytree(mesh.nodes("directory")[0]["data_dir"], backup)
     registrar, listen = free_address(), free_address()

@@ -21,7 +21,7 @@ from checks.harness.users import await_count
 from checks.harness.verdict import need, until, within
 
 PEPTIDE = "LVNELTEFAK"
-with staged("--labs", 2, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 2, "--network-faults") as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (query := Path(scratch, "unknown.mgf")).write_text(mgf(PEPTIDE, TITLE="patient 1"))
     for lab in 0, 1:
         need("a deposit is saved", mesh.deposit(lab, mgf(PEPTIDE, SEQ=PEPTIDE).encode()) == 201)

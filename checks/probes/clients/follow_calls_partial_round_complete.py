@@ -11,7 +11,7 @@ from checks.harness.users import join_lab
 from checks.harness.verdict import need, until
 
 PEPTIDE = "LVNELTEFAK"
-with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (query := Path(scratch, "unknown.mgf")).write_text(mgf(PEPTIDE, TITLE="patient 1"))
     cut_off(mesh, [mesh.nodes("gateway")[0]["name"]], [node["name"] for node in mesh.nodes("directory")])
     until("the first gateway's list of members is stale", lambda: mesh.search([spectrum_of(PEPTIDE)])[1].get("coverage", {}).get("stale_members"))

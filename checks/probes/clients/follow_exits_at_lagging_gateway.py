@@ -11,7 +11,7 @@ from checks.harness.spectra import library, mgf, peptide_number
 from checks.harness.users import join_lab
 from checks.harness.verdict import until, within
 
-with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (query := Path(scratch, "unknown.mgf")).write_text("".join(mgf(peptide_number(number), TITLE=number) for number in (1, 2)))
     (lagging, healthy), log = mesh.nodes("gateway"), Path(scratch, "log")
     cut_off(mesh, [lagging["name"]], [node["name"] for node in mesh.nodes("directory")])

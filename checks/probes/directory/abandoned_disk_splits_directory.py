@@ -8,7 +8,7 @@ from pathlib import Path
 from checks.harness.member import Reader, caller, deposit_page
 from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of
 from checks.harness.scene import crash, staged, start
-from checks.harness.spectra import entry
+from checks.harness.spectra import library
 from checks.harness.verdict import unstaged, until, within
 
 with staged("--labs", 1) as mesh:
@@ -16,7 +16,7 @@ with staged("--labs", 1) as mesh:
 
     def deposit():
         name = f"run-{(serial := next(files))}.mgf"
-        send = lambda: mesh.at_lab(0, f"/v1/deposits?name={name}", entry("PEPTIDEWWK", 650.8 + serial / 1e4))
+        send = lambda: mesh.at_lab(0, f"/v1/deposits?name={name}", library([serial]).encode())
         number = within(8, lambda: (reply := send())[0] in (200, 201) and reply[1]["deposit"])
         if number:
             receipts[number] = listed()[number]

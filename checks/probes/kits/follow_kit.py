@@ -37,7 +37,7 @@ def followed(others, lets_pass):
                 while data := far.recv(65536):
                     self.request.sendall(data)
 
-    with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+    with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         out, gateway = Path(scratch), urlsplit(mesh.layout["gateways"][0])
         library = written(out / "library.mgf", [mgf("LVNELTEFAK", SEQ="LVNELTEFAK")])
         need((done := mesh.run("deposit", library, "--lab", "lab-0000", "--origin", "synthetic")).stderr, done.returncode == 0)

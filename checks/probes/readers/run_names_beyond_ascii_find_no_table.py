@@ -1,12 +1,12 @@
 """formats.md: "Identifications belong to the runs that they name inside", else `run7.tsv` goes with `run7.mzML`; "In a file of several runs, the run file's name picks the matches."
 Neither holds for a run whose name is not ASCII, such as Ölprobe.mgf or HeLa_1µg.mgf, and the errors ask for the very name that it has."""
-import sys, tempfile, time
+import sys, tempfile
 from pathlib import Path
 
 from checks.harness.scene import staged
 from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import listed, start_watch
-from checks.harness.verdict import need
+from checks.harness.verdict import need, within
 
 
 def pepxml(runs):
@@ -24,7 +24,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_err
         (folder / f"{run}.tsv").write_text(f"scan\tpeptide\tq-value\n1\t{runs[run]}\t0\n")
     (table := folder / "interact.pep.xml").write_text(pepxml({run: runs[run] for run in ["HeLa_1ug", "HeLa_1µg"]}), encoding="utf-8")
     start_watch(mesh, folder, log, "--settle", 1)
-    time.sleep(6)
+    within(30, lambda: len(listed(mesh)) == len(runs))
     by_hand = mesh.run("deposit", folder / "HeLa_1µg.mgf", "--identifications", table, "--lab", "lab-0000")
     print(log.read_text().replace(scratch, ""), "by hand:", by_hand.stdout, by_hand.stderr)
     print("not deposited:", left := set(runs) - {row["name"].removesuffix(".mgf") for row in listed(mesh)})

@@ -16,7 +16,7 @@ from checks.harness.users import held, listed
 from checks.harness.verdict import need, unstaged, until, within
 
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
-with staged("--labs", 1, "--lab-replicas", 2) as mesh, tempfile.TemporaryDirectory() as folder:
+with staged("--labs", 1, "--lab-replicas", 2) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
     urls, token, text = mesh.layout["labs"][0]["deposit_urls"], mesh.layout["labs"][0]["token"], library(range(3000)).encode()
     (by_hand := mesh.folder / "run.mgf.gz").write_bytes(gzip.compress(text))
     line = SharedLink(urls[0].removeprefix("http://"), by_hand.stat().st_size / 10)

@@ -18,7 +18,7 @@ def limit_files():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "runs")).mkdir()
     log = Path(scratch, "log")
     watcher = subprocess.Popen([BINARY, "lab", "watch", folder, "--settle", "1", "--mesh", mesh.folder, "--lab", "lab-0000"], stdout=log.open("a"),

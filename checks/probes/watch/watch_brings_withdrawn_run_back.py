@@ -7,7 +7,7 @@ from checks.harness.scene import staged
 from checks.harness.spectra import entry
 from checks.harness.verdict import until
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as folder:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
     def watch(seconds):
         watcher = subprocess.Popen([BINARY, "lab", "watch", folder, "--settle", "1", "--skip-ion-check", "--mesh", mesh.folder, "--lab", "lab-0000"])
         mesh.started.append(watcher)

@@ -14,7 +14,7 @@ from checks.harness.spectra import library, peptide_number
 from checks.harness.users import await_count, held, hits_of, listed
 from checks.harness.verdict import need, until
 
-with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory() as scratch:
+with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     (folder := Path(scratch, "finished")).mkdir()
     (original := Path(scratch, "patient7.mgf")).write_text(library(range(1000)))
     need("the run is deposited by hand", mesh.run("deposit", original, "--lab", "lab-0000").returncode == 0)
