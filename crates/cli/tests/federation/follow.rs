@@ -245,6 +245,8 @@ fn reboot(federation: &mut Federation, meddle: impl Fn(&str, &Path)) {
     let nodes = federation.mesh.file.nodes.clone();
     nodes.iter().for_each(|node| federation.mesh.kill(&node.name));
     nodes.iter().for_each(|node| meddle(&node.name, &node.data_dir));
+    // As if the lab's whole machine went back, so that nothing shows a loss.
+    let _ = std::fs::remove_file(federation.mesh.folder.node("lab-0000").join("policy.toml.tip"));
     federation.mesh.restart_all(&Vec::from_iter(nodes.into_iter().map(|node| node.name))).unwrap();
 }
 
