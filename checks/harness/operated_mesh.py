@@ -108,7 +108,7 @@ class OperatedMesh(ManualMesh):
         return answer["status"], {part: answer["coverage"].get(part) for part in ("covered", "missing", "retired")}, hits
 
     def back_up(self, name: str = "backup") -> None:
-        shutil.copytree(self.folder / "directory-0/data", self.folder / name / "directory", ignore=shutil.ignore_patterns("*.draft"))
+        shutil.copytree(self.folder / "directory-0/data", self.folder / name / "directory", ignore=shutil.ignore_patterns("*.draft", ".*"))
         shutil.copytree(self.admin_folder, self.folder / name / "admin")
 
     def restore_directory(self, name: str = "backup") -> None:

@@ -28,7 +28,7 @@ HELD = {
 FORMS = {"lab-0000": {"LVNELTEFAK": 1, "LVNELT[Phospho]EFAK": 2}, "lab-0001": {"IVNELTEFAK": 1}}
 
 
-def deposit(mesh, lab, peptides):
+def deposit(mesh, lab, peptides, *flags):
     def entry(peptide):
         name = peptide.partition("[")[2].partition("]")[0]
         precursor = mass.fast_mass(peptide.replace(f"[{name}]", ""), charge=2) + SHIFTS.get(name, 0) / 2
@@ -36,7 +36,7 @@ def deposit(mesh, lab, peptides):
 
     path = mesh.folder / "library.mgf"
     path.write_text("".join(map(entry, peptides)))
-    number = mesh.json("deposit", path, "--lab", lab)["deposit"]
+    number = mesh.json("deposit", path, "--lab", lab, *flags)["deposit"]
     eventually(lambda: mesh.get("/v1/peptides?sequence=AAK")[1].get("coverage", {}).get("covered", {}).get(lab) == number, "it is covered")
 
 
@@ -203,7 +203,7 @@ def test_follow_prints_each_form_at_each_lab_once_and_catches_up_with_a_lab_that
         ]
         before = used()
         assert follow() == [] and used() == before
-        deposit(mesh, "lab-0000", ["LVNELTEFAK", "WWWWWWK"])
+        deposit(mesh, "lab-0000", ["LVNELTEFAK", "WWWWWWK"], "--beside", 1)
         deposit(mesh, "lab-0002", ["GGGGGGWR"])
         with blocked(mesh, "lab-0002"):
             assert follow(status=3) == [("lab-0000", "WWWWWWK", None)]

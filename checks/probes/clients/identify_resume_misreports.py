@@ -18,7 +18,7 @@ with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as 
     budget(400)
     assert identify("run", "--require-complete").returncode == 3  # identifying.md: finish it the next day
     assert mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0] == 200
-    assert mesh.deposit(0, gzip.decompress(library.read_bytes())) == 201
+    assert mesh.deposit(0, gzip.decompress(library.read_bytes()), "run.mgf&revive=1") == 201
     budget(1_000_000)
     time.sleep(11)
     resumed = identify("run", "--require-complete")

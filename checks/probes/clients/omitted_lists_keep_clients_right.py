@@ -25,8 +25,8 @@ with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as 
             return coverage["covered"].get(LAB) == deposits and stand_in.get("count") == retired and stand_in
         return until(f"{deposits} deposits are covered, and {retired} retired", omitted)
 
-    def deposit_and_withdraw(body, number):
-        need("a deposit and a withdrawal", mesh.deposit(0, body.encode()) == 201 and mesh.at_lab(0, f"/v1/deposits/{number}", method="DELETE")[0] == 200)
+    def deposit_and_withdraw(body, number, name="run.mgf"):
+        need("a deposit and a withdrawal", mesh.deposit(0, body.encode(), name) == 201 and mesh.at_lab(0, f"/v1/deposits/{number}", method="DELETE")[0] == 200)
 
     need("the false entry is saved", mesh.deposit(0, mgf(TRUE, SEQ=FALSE).encode()) == 201)
     age(mesh, mesh.nodes("lab"), 2, OLD, name=0)
@@ -44,7 +44,7 @@ with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as 
     resumed = identify("run")
     seen["the resumed run"] = (resumed.returncode, "1 batches are searched again" in resumed.stderr, peptides("run")), (0, True, {TRUE})
 
-    deposit_and_withdraw(mgf(TRUE, SEQ=FALSE, TITLE="again"), OLD + 2)
+    deposit_and_withdraw(mgf(TRUE, SEQ=FALSE, TITLE="again"), OLD + 2, "run.mgf&revive=1")
     await_counts(OLD + 2, OLD + 1)
     again = identify("again", "--as-of", Path(scratch, "run/summary.json"))
     seen["as of that run"] = (again.returncode, "searched again" in again.stderr, "retired deposits since" in again.stderr), (0, False, False)
