@@ -138,6 +138,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [promise-checks-limit.md](promise-checks-limit.md) | Why that check failed with no fault, and what still fails |
 | [replacements-in-the-promise-check.md](replacements-in-the-promise-check.md) | How it came to replace deposits under faults, and what that found |
 | [safety-net.md](safety-net.md) | Which probes and checks CI runs, how they share the cores, and what they caught |
+| [ci-layout.md](ci-layout.md) | Where CI's time went, the one scheduler that now runs it, and the floor |
 | [one-harness.md](one-harness.md) | How the audit, the promise check and the probes came to share one harness, and what stays apart |
 | [checks-of-the-redesigns.md](checks-of-the-redesigns.md) | Four millions of schedules, the probes, and what the testers of the redesigns found |
 | [last-checks.md](last-checks.md) | The probes, audits and simulations after the last fix of 0.2, and what they still found |

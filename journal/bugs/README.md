@@ -25,6 +25,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
+| W100 | [A lab with half a million records is `stalled` for a moment after its start](W100-old-lab-stalls-after-its-start.md) |
 | T2, T11, T14 | [Some faults were never tried, and some checkers miss a planted bug](T2-some-faults-were-never-tried.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
