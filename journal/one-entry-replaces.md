@@ -57,3 +57,12 @@ If the directory and all the disks go back and then forward again, both historie
 | A lab named its retirements together with the deposits that it had indexed | A node that had yet to index the replacement answered with neither reading: 2 of 6,000. It now leaves such a pin to the directory |
 | A withdrawal that a replacement had overtaken was refused, and recorded all the same | The promise check saw 13 short spells with neither reading, which the simulation had excused. The directory now leaves it to the publication |
 | An unnumbered file of the same sources was finished before the next upload was judged | It would have appeared without its context. It is now erased, once no request can be at work on it |
+
+## Typed marks
+
+0.4.0 kept its marks among the withdrawn files, as digests that no file has. The ledger now has them apart, as an `enum` (`lab/machine/marks/`), and from level 17 its file has a line such as `mark closed 7f…` for each. A node rewrites its file once when it reaches that level.
+
+Peers and the directory still get each mark packed into 32 bytes, since a lab may keep a node of 0.4.0 at level 17. Seven of that release's kinds hide kind and subject in one hash, so they stay opaque and can only be asked for.
+
+A tester found that a node which restarted forgot that a peer ran 0.4.0, and took a replacement while that was down. A lab of several nodes now replaces only with the mark `upgraded`, which a node leaves once it has heard all its peers at level 17.
+A node of 0.4.0 that joins after that holds up replacements only once it has answered.

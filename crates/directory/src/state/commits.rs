@@ -33,14 +33,10 @@ pub fn replacement_link(replaced: &[u8; 32], generation: u16) -> ShortDigest {
 /// So many bytes of a link name the replaced deposit.
 pub const LINK_STEM: usize = 14;
 
-/// What a lab bars to call off the replacements with this link. Ledgers of release 0.4
-/// have these bytes.
+/// What a lab bars to call off the replacements with this link.
 pub fn closing_of(link: &ShortDigest) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new();
-    let mut bar = <[u8; 32]>::from(hasher.update(&[0]).update(link).finalize());
-    bar[..8].copy_from_slice(b"\0\0\0\0line");
-    hasher.update(link).finalize_xof().fill(&mut bar[20..]);
-    bar
+    let bar = [&b"\0\0\0\0line17:\0"[..], link, &[0; 4]].concat();
+    bar.try_into().expect("the three make 32 bytes")
 }
 
 impl State {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use directory::NewDeposit;
 
 use super::inventory::Inventory;
-use super::line_marks::{Topic, note_of};
+use super::marks::{Mark, start_of};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::refusal::Refusal;
 use super::requests::commit::Commit;
@@ -79,7 +79,8 @@ impl Adopter {
             }
             let digest = first.digest;
             // Under the number that it has lost, it may have withdrawn what it replaces.
-            let revives = services.inventory.ledger().has_note(Topic::Displaced, note_of(&digest));
+            let revives =
+                services.inventory.ledger().marks().has(Mark::Displaced(start_of(&digest)));
             let submission = || Submission { revives, ..Submission::of(first.clone()) };
             let commit = self.commit.get_or_insert_with(|| Commit::new(submission(), false));
             match commit.step(services, turn) {

@@ -1,4 +1,4 @@
-//! Gives the directory the ledger's withdrawn digests, with its [marks](super::line_marks). A node
+//! Gives the directory the ledger's withdrawn digests, with its [marks](super::marks). A node
 //! [takes them back](super::giving_back) when it starts, so a lost disk forgets none.
 //! That needs level 16.
 
@@ -50,7 +50,7 @@ impl BarMirror {
     }
 
     pub fn on_read(&mut self, era: Option<Era>, digests: Vec<Digest>, inventory: &mut Inventory) {
-        digests.iter().for_each(|digest| _ = inventory.withdraw(*digest));
+        digests.iter().for_each(|digest| _ = inventory.take_bar(*digest));
         (self.era, self.recorded) = (era, digests.into_iter().collect());
     }
 
@@ -63,13 +63,13 @@ impl BarMirror {
         if self.era.replace(era) != Some(era) {
             self.recorded.clear();
         }
-        let is_due = self.recorded.len() < ledger.withdrawn().len() || self.writes.is_awaited();
+        let is_due = self.recorded.len() < ledger.bar_count() || self.writes.is_awaited();
         self.pause_until.take_if(|_| self.is_declined && self.writes.is_awaited());
         if !is_due || self.pause_until.is_some_and(|time| !turn.has_reached(time)) {
             return;
         }
         self.writes.begin();
-        self.writing = ledger.withdrawn().difference(&self.recorded).copied().collect();
+        self.writing = ledger.bars().filter(|it| !self.recorded.contains(it)).collect();
         if self.writing.is_empty() {
             self.writes.end(true);
             turn.wake_at = Some(turn.now.monotonic);

@@ -15,8 +15,8 @@ use super::contexts::VersionedContext;
 use super::contexts::versions::copied;
 use super::inventory::Inventory;
 use super::ledger::absent_from;
-use super::line_marks::LineMark;
 use super::links::{close_run, end, links_to_end};
+use super::marks::Mark;
 use super::requests::confirmation::Securing;
 use super::services::Services;
 use super::turn::{RETRY, Turn};
@@ -126,8 +126,8 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
     if number > ledger.published() && (chains.is_ended(link) || chains.came_too_late(new)) {
         // In the history that was lost, it may have been replaced in its turn.
         let next = if is_earlier { shorten(&digest) } else { replacement_link(&digest, 0) };
-        inventory.ledger_mut().mark(LineMark::Closed(next));
-        inventory.ledger_mut().mark(LineMark::Ended(next));
+        inventory.ledger_mut().mark(Mark::Closed(next));
+        inventory.ledger_mut().mark(Mark::Ended(next));
         inventory.withdraw(digest);
     } else if let Some(old) = chains.taken_over_by(new).filter(|it| !ledger.is_withdrawn(&it.digest))
         && let Some(latest) = ledger.contexts().get(&old.digest)

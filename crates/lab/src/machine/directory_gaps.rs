@@ -10,7 +10,7 @@ use spectra::{Bins, History};
 
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
-use super::line_marks::{Topic, note_of};
+use super::marks::{Mark, start_of};
 use super::protocol::FileDescription;
 
 /// Until the lab is confirmed, any of its nodes may have the records beyond this one dropped.
@@ -108,14 +108,14 @@ pub fn build(
 pub fn marks_of_binless(lost: &Restoration, page: &DepositPage, ledger: &Ledger) -> Vec<Digest> {
     let records = (lost.first..).zip(&lost.deposits);
     let binless = records.filter(|(number, _)| *number > page.count && ledger.is_retired(*number));
-    binless.map(|(_, it)| Topic::Binless.with(note_of(&it.digest))).collect()
+    binless.map(|(_, it)| Mark::Binless(start_of(&it.digest)).packed()).collect()
 }
 
 /// Every bin, if a deposit that was put back without its own is live. It is then never ruled out.
 pub fn bins_to_confirm_with(inventory: &Inventory) -> Bins {
     inventory
         .chains()
-        .live_and_noted(Topic::Binless)
+        .live_among(inventory.ledger().marks().binless())
         .next()
         .map_or_else(Bins::default, |_| Bins::all())
 }

@@ -68,7 +68,7 @@ impl Eraser {
             ledger.has_left() || ledger.number_of(digest).is_none_or(|one| expired.contains(&one))
         };
         let due = inventory.unerased(self.store).iter().filter(is_due);
-        let (unsaved, saved): (Vec<_>, _) = due.partition(|it| ledger.is_withdrawal_unsaved(it));
+        let (unsaved, saved): (Vec<_>, _) = due.partition(|it| ledger.is_unsaved(it));
         (self.erasing, self.awaits_ledger) = (saved, !unsaved.is_empty());
         if self.erasing.is_empty() {
             return;

@@ -10,7 +10,7 @@ use library::Digest;
 
 use super::chains::{ChainIndex, Chains};
 use super::ledger::Ledger;
-use super::line_marks::is_line_mark;
+use super::marks::Mark;
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
@@ -46,7 +46,7 @@ impl Inventory {
         let mut inventory = Inventory {
             unnumbered,
             uploads: 0,
-            unerased: [(); 2].map(|()| ledger.withdrawn_files().copied().collect()),
+            unerased: [(); 2].map(|()| ledger.withdrawn().iter().copied().collect()),
             chains: ChainIndex::default(),
             files: files.into_iter().collect(),
             unproven: BTreeMap::new(),
@@ -194,11 +194,16 @@ impl Inventory {
     /// Says whether that was news.
     pub fn withdraw(&mut self, digest: Digest) -> bool {
         let is_new = self.ledger.withdraw(digest);
-        if is_new && !is_line_mark(&digest) {
+        if is_new {
             self.unnumbered.remove(&digest);
             self.unerased.iter_mut().for_each(|unerased| _ = unerased.insert(digest));
         }
         is_new
+    }
+
+    /// For one of a peer's or the directory's [bars](Ledger::bars). Says whether that was news.
+    pub fn take_bar(&mut self, bar: Digest) -> bool {
+        if Mark::unpack(&bar).is_some() { self.ledger.take_bar(bar) } else { self.withdraw(bar) }
     }
 
     /// Says whether that was news.

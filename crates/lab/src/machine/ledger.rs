@@ -15,7 +15,7 @@ use spectra::{History, HistoryHash};
 use super::agreements::{Agreement, Agreements};
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
-use super::line_marks::{LineMark, Note, Topic, is_line_mark, note_of};
+use super::marks::{Mark, Marks, earlier, start_of};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,7 +25,9 @@ pub enum Fact {
     Recorded(RecordedDeposit),
     Agreed(Agreement),
     Retired(u32),
+    /// Below level 17 it may be a [packed](Mark::packed) mark.
     Withdrawn(Digest),
+    Marked(Mark),
     Left,
     Context(VersionedContext),
 }
@@ -43,10 +45,16 @@ pub struct Ledger {
     retired: Arc<[u32]>,
     retired_set: BTreeSet<u32>,
     /// By digest, so that a withdrawal holds whatever number the file has or gets. It only grows.
-    /// Every [`LineMark`] is here too.
     withdrawn: BTreeSet<Digest>,
-    /// The exclusive or of those digests, by which two nodes see that they have the same.
+    marks: Marks,
+    /// The exclusive or of the [bars](Self::bars), by which two nodes see that they have the same.
     withdrawn_sum: Digest,
+    /// The file gets marks as such, and not packed.
+    is_typed: bool,
+    /// The file may have packed ones.
+    has_packed: bool,
+    /// A node of release 0.4 may get the marks.
+    has_earlier_readers: bool,
     agreements: Agreements,
     pub checked: CheckedReadings,
     contexts: Contexts,
@@ -55,8 +63,8 @@ pub struct Ledger {
     /// How often records were dropped.
     truncations: u64,
     unsaved: Vec<Fact>,
-    /// Those of the withdrawn that no write is known to have put into the file.
-    unsaved_withdrawals: BTreeSet<Digest>,
+    /// The bars that no write is known to have put into the file.
+    unsaved_bars: BTreeSet<Digest>,
     /// The file is damaged, or something was dropped or reordered, which appending cannot say.
     needs_rewrite: bool,
 }
@@ -71,7 +79,11 @@ impl Ledger {
                 Fact::Recorded(record) => drop(records.insert(record.number, record)),
                 Fact::Agreed(it) => drop(ledger.agreements.note(it.era, &it.earlier, it.through)),
                 Fact::Retired(number) => retired.push(number),
-                Fact::Withdrawn(digest) => drop(ledger.withdraw(digest)),
+                Fact::Withdrawn(bar) => {
+                    ledger.has_packed |= Mark::unpack(&bar).is_some();
+                    ledger.take_bar(bar);
+                }
+                Fact::Marked(mark) => drop(ledger.insert(mark)),
                 Fact::Left => drop(ledger.leave()),
                 Fact::Context(context) => ledger.take_context(&context),
             }
@@ -81,7 +93,7 @@ impl Ledger {
         retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
         ledger.set_retired(&retired);
         ledger.unsaved.clear();
-        ledger.unsaved_withdrawals.clear();
+        ledger.unsaved_bars.clear();
         let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
         ledger.agreements.truncate(ledger.count());
         ledger.checked = CheckedReadings::at_start(ledger.agreements());
@@ -94,8 +106,23 @@ impl Ledger {
         self.needs_rewrite || !self.unsaved.is_empty()
     }
 
+    pub fn set_forms(&mut self, is_typed: bool, has_earlier_readers: bool) {
+        (self.is_typed, self.has_earlier_readers) = (is_typed, has_earlier_readers);
+        self.needs_rewrite |= is_typed && std::mem::take(&mut self.has_packed);
+    }
+
     /// The facts that the file lacks, and whether they replace it.
     pub fn take_unsaved(&mut self) -> (Vec<Fact>, bool) {
+        let (mut facts, replaces) = self.take_typed();
+        for fact in facts.iter_mut().filter(|_| !self.is_typed) {
+            if let Fact::Marked(mark) = fact {
+                (*fact, self.has_packed) = (Fact::Withdrawn(mark.packed()), true);
+            }
+        }
+        (facts, replaces)
+    }
+
+    fn take_typed(&mut self) -> (Vec<Fact>, bool) {
         let mut unsaved = std::mem::take(&mut self.unsaved);
         // A power cut may keep only the start, and must leave no record without its context.
         unsaved.sort_by_key(|fact| !matches!(fact, Fact::Context(_)));
@@ -107,6 +134,7 @@ impl Ledger {
             .chain(self.agreements().iter().cloned().map(Fact::Agreed))
             .chain(self.retired.iter().copied().map(Fact::Retired))
             .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
+            .chain(self.marks.all().map(Fact::Marked))
             .chain(self.contexts.lasting().cloned().map(Fact::Context))
             .chain(self.has_left.then_some(Fact::Left));
         (all.collect(), true)
@@ -116,14 +144,15 @@ impl Ledger {
     pub fn note_saved(&mut self) {
         let later = self.unsaved.iter().filter_map(|fact| match fact {
             Fact::Withdrawn(digest) => Some(*digest),
+            Fact::Marked(mark) => Some(mark.packed()),
             _ => None,
         });
-        self.unsaved_withdrawals = later.collect();
+        self.unsaved_bars = later.collect();
     }
 
-    /// Whether a restart would forget this withdrawal.
-    pub fn is_withdrawal_unsaved(&self, digest: &Digest) -> bool {
-        self.unsaved_withdrawals.contains(digest)
+    /// Whether a restart would forget this [bar](Self::bars).
+    pub fn is_unsaved(&self, digest: &Digest) -> bool {
+        self.unsaved_bars.contains(digest)
     }
 
     /// A write has failed, so nothing is known of the file.
@@ -170,13 +199,13 @@ impl Ledger {
     pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
         let is_retired =
             |it: &&RecordedDeposit| self.is_retired(it.number) && !self.is_withdrawn(&it.digest);
-        let retired = self.records_after(count).filter(is_retired).map(|it| note_of(&it.digest));
-        Vec::from_iter(retired).into_iter().for_each(|file| self.note(Topic::Retired, file));
+        let retired = self.records_after(count).filter(is_retired).map(|it| start_of(&it.digest));
+        Vec::from_iter(retired).into_iter().for_each(|file| self.mark(Mark::Retired(file)));
         let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);
         let dropped = Vec::from_iter(dropped);
         for digest in &dropped {
             self.numbers.remove(digest);
-            self.note(Topic::Displaced, note_of(digest));
+            self.mark(Mark::Displaced(start_of(digest)));
         }
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
@@ -232,35 +261,56 @@ impl Ledger {
         if !self.withdrawn.insert(digest) {
             return false;
         }
-        self.withdrawn_sum.iter_mut().zip(digest).for_each(|(sum, byte)| *sum ^= byte);
+        self.add_to_sum(digest);
         if let Some(number) = self.number_of(&digest) {
             self.records[number as usize - 1].0.name = SealedName::default();
         }
         self.unsaved.push(Fact::Withdrawn(digest));
-        self.unsaved_withdrawals.insert(digest);
+        self.unsaved_bars.insert(digest);
         self.needs_rewrite |= self.contexts.withdraw(digest);
         true
     }
 
-    pub fn mark(&mut self, mark: LineMark) {
-        self.withdraw(mark.digest());
+    pub fn mark(&mut self, mark: Mark) {
+        self.insert(mark);
+        if let Some(earlier) = earlier::form_of(mark).filter(|_| self.has_earlier_readers) {
+            self.insert(earlier);
+        }
     }
 
-    pub fn has_mark(&self, mark: LineMark) -> bool {
-        self.is_withdrawn(&mark.digest())
+    fn insert(&mut self, mark: Mark) -> bool {
+        let is_new = self.marks.insert(mark);
+        if is_new {
+            self.add_to_sum(mark.packed());
+            self.unsaved.push(Fact::Marked(mark));
+            self.unsaved_bars.insert(mark.packed());
+        }
+        is_new
     }
 
-    pub fn note(&mut self, topic: Topic, note: Note) {
-        self.withdraw(topic.with(note));
+    fn add_to_sum(&mut self, bar: Digest) {
+        self.withdrawn_sum.iter_mut().zip(bar).for_each(|(sum, byte)| *sum ^= byte);
     }
 
-    pub fn has_note(&self, topic: Topic, note: Note) -> bool {
-        self.is_withdrawn(&topic.with(note))
+    pub fn marks(&self) -> &Marks {
+        &self.marks
     }
 
-    pub fn notes_on(&self, topic: Topic) -> impl Iterator<Item = Note> {
-        let [first, last] = [0, u8::MAX].map(|byte| topic.with([byte; size_of::<Note>()]));
-        self.withdrawn.range(first..=last).filter_map(|mark| mark.last_chunk().copied())
+    /// The withdrawn digests and the packed marks, as peers and the directory get them.
+    pub fn bars(&self) -> impl Iterator<Item = Digest> {
+        self.marks.all().map(Mark::packed).chain(self.withdrawn.iter().copied())
+    }
+
+    pub fn bar_count(&self) -> usize {
+        self.marks.count() + self.withdrawn.len()
+    }
+
+    /// Says whether that was news.
+    pub fn take_bar(&mut self, bar: Digest) -> bool {
+        match Mark::unpack(&bar) {
+            Some(mark) => self.insert(mark),
+            None => self.withdraw(bar),
+        }
     }
 
     pub fn contexts(&self) -> &Contexts {
@@ -371,11 +421,6 @@ impl Ledger {
         self.retired_set.contains(&number)
     }
 
-    pub fn withdrawn_files(&self) -> impl Iterator<Item = &Digest> {
-        self.withdrawn.iter().filter(|digest| !is_line_mark(digest))
-    }
-
-    /// With the marks.
     pub fn withdrawn(&self) -> &BTreeSet<Digest> {
         &self.withdrawn
     }
@@ -439,6 +484,30 @@ mod tests {
         let mut ledger = Ledger::from_facts(facts, true);
         assert_eq!((ledger.count(), &ledger.retired()[..]), (2, &[2][..]));
         assert!(ledger.take_unsaved().1, "the file must be written again");
+    }
+
+    #[test]
+    fn the_marks_of_release_0_4_are_typed_at_level_17_and_stay_the_same_for_peers() {
+        let of_policy = "000000006c696e6557af58b6f4decf05e07c6eae661ffc740000000000000001";
+        let of_policy = Digest::from(blake3::Hash::from_hex(of_policy).unwrap());
+        let closed = earlier::form_of(Mark::Closed([1; 16])).unwrap();
+        let bars = [of_policy, closed.packed(), [7; 32]];
+        let mut old = Ledger::from_facts(bars.map(Fact::Withdrawn).into(), true);
+        old.set_forms(false, true);
+        old.mark(Mark::Kept([2; 16]));
+        let kept = Fact::Withdrawn(Mark::Kept([2; 16]).packed());
+        assert_eq!(old.take_unsaved(), (vec![kept], false));
+
+        old.set_forms(true, false);
+        let (facts, replaces) = old.take_unsaved();
+        assert!(replaces && facts[1..].iter().all(|it| matches!(it, Fact::Marked(_))));
+        let mut new = Ledger::from_facts(facts, true);
+        new.set_forms(true, false);
+        assert!(!new.has_unsaved() && new.withdrawn().iter().eq(&[[7; 32]]));
+        assert!(new.marks().has(Mark::Closed([1; 16])));
+        assert!(new.marks().policy_changes().map(|it| it.number).eq([1]));
+        assert!(bars.iter().all(|bar| new.bars().any(|it| it == *bar)));
+        assert_eq!(new.withdrawn_sum(), old.withdrawn_sum());
     }
 
     #[test]

@@ -4,7 +4,7 @@ use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 use super::inventory::Inventory;
-use super::line_marks::LineMark;
+use super::marks::Mark;
 
 /// Calls off the replacements of these files that are under way, also at a node of 0.4.0.
 pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
@@ -12,7 +12,7 @@ pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
         let chains = inventory.chains();
         let earlier = Some(shorten(&digest)).filter(|&it| chains.user_of(it).is_none());
         for link in [chains.open_link(digest)].into_iter().chain(earlier) {
-            inventory.ledger_mut().mark(LineMark::Closed(link));
+            inventory.ledger_mut().mark(Mark::Closed(link));
         }
     }
 }
@@ -28,7 +28,7 @@ pub fn links_to_end(files: &[Digest], inventory: &Inventory) -> Vec<ShortDigest>
 pub fn end(links: &[ShortDigest], inventory: &mut Inventory) {
     for &link in links {
         if inventory.chains().user_of(link).is_none() {
-            inventory.ledger_mut().mark(LineMark::Ended(link));
+            inventory.ledger_mut().mark(Mark::Ended(link));
         }
     }
 }

@@ -69,14 +69,15 @@ impl LabMachine {
     pub fn list_withdrawn_files(&self, listing: &Listing) -> Vec<Digest> {
         let ledger = self.services.inventory.ledger();
         let has_no_row = |file: &&Digest| ledger.number_of(file).is_none_or(|n| n > listing.count);
-        ledger.withdrawn_files().filter(has_no_row).copied().collect()
+        ledger.withdrawn().iter().filter(has_no_row).copied().collect()
     }
 
     /// See [`api::Removals::tag`].
     pub fn removals_tag(&self) -> String {
         let (ledger, chains) = (self.services.inventory.ledger(), self.services.inventory.chains());
         let retired = ledger.retired().iter().filter_map(|&it| Some(&ledger.record(it)?.digest));
-        let removed = ledger.withdrawn_files().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
+        let removed =
+            ledger.withdrawn().iter().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
         let is_replaced = |old: &Digest| {
             chains.replacements(*old).next().is_some() && !chains.is_closed(shorten(old))
         };

@@ -47,7 +47,7 @@ pub fn merge(
     };
     let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
     for &digest in theirs.withdrawn.iter().flatten() {
-        needs_read |= inventory.withdraw(digest);
+        needs_read |= inventory.take_bar(digest);
     }
     if agreement == LedgerAgreement::Includes {
         for it in &theirs.agreements {

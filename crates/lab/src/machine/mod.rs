@@ -39,13 +39,13 @@ mod inventory;
 mod lease;
 mod ledger;
 mod ledger_copies;
-mod line_marks;
 mod links;
 mod listing;
 mod loss_marks;
 mod loss_reporter;
 mod lost_contexts;
 mod mark_reads;
+mod marks;
 mod merging;
 mod peers;
 mod policy;
@@ -89,6 +89,7 @@ pub use self::ledger::Fact;
 use self::ledger::Ledger;
 pub use self::listing::Listing;
 use self::loss_reporter::LossReporter;
+pub use self::marks::Mark;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;
@@ -176,13 +177,14 @@ impl LabMachine {
     /// any of the actions is begun.
     pub fn handle(&mut self, event: Event, now: DualClockInstant) -> Vec<Action> {
         let (mut turn, ledger) = (Turn::at(now), self.services.inventory.ledger());
-        let before = (ledger.withdrawn().len(), ledger.has_left());
+        let before = (ledger.bar_count(), ledger.has_left());
         self.apply(event, &mut turn);
+        self.services.choose_forms();
         self.step(&mut turn);
         self.wake_at = turn.wake_at;
 
         let ledger = self.services.inventory.ledger();
-        assert!(ledger.withdrawn().len() >= before.0, "no withdrawal is ever forgotten");
+        assert!(ledger.bar_count() >= before.0, "no withdrawal is ever forgotten");
         assert!(ledger.has_left() >= before.1, "a lab that has left stays away");
         turn.actions
     }

@@ -91,7 +91,7 @@ impl LabMachine {
     }
 
     pub fn withdrawn_files(&self) -> Vec<Digest> {
-        self.services.inventory.ledger().withdrawn_files().copied().collect()
+        self.services.inventory.ledger().withdrawn().iter().copied().collect()
     }
 
     fn knows(&self, digest: &Digest) -> bool {

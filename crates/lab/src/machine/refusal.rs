@@ -54,6 +54,11 @@ pub enum Refusal {
         "nothing was replaced, since another of the lab's nodes runs release 0.4; upgrade it first"
     )]
     PeerTooOld,
+    #[error(
+        "nothing was replaced, since another of the lab's nodes has not answered since the upgrade, \
+         and may run release 0.4; start it, or take it out of `peers`"
+    )]
+    PeerUnheard,
     #[error("another reading of these files is being deposited, or was just now; try again")]
     EarlierUpload,
     #[error("{}", DirectoryError::Outdated)]

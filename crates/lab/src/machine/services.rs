@@ -7,6 +7,7 @@ use super::indexer::Indexer;
 use super::inventory::Inventory;
 use super::loss_marks::LossMarks;
 use super::loss_reporter::LossReporter;
+use super::marks::Mark;
 use super::peers::Peers;
 use super::policy::PolicyKeeper;
 use super::policy_marks::PolicyMarks;
@@ -49,11 +50,25 @@ impl Services {
         self.level >= net::Level::THIRD
     }
 
+    /// Has the ledger write what its readers understand. From level 17 this node cannot go back.
+    pub fn choose_forms(&mut self) {
+        let is_new = |peer| self.peers.version(peer).is_some_and(|it| it >= net::Level::THIRD);
+        if self.has_commits() && self.peers.count() > 0 && (0..self.peers.count()).all(is_new) {
+            self.inventory.ledger_mut().mark(Mark::Upgraded);
+        }
+        let (is_typed, has_earlier_readers) =
+            (self.has_commits(), self.refuse_replacing().is_err());
+        self.inventory.ledger_mut().set_forms(is_typed, has_earlier_readers);
+    }
+
     /// A node of an earlier release could publish a replacement beside what it replaces.
     pub fn refuse_replacing(&self) -> Result<(), Refusal> {
+        let is_upgraded =
+            self.peers.count() == 0 || self.inventory.ledger().marks().has(Mark::Upgraded);
         match (self.has_commits(), self.peers.has_one_of_earlier_release()) {
             (false, _) => Err(Refusal::LevelTooLow),
             (true, true) => Err(Refusal::PeerTooOld),
+            (true, false) if !is_upgraded => Err(Refusal::PeerUnheard),
             (true, false) => Ok(()),
         }
     }

@@ -11,7 +11,7 @@ use spectra::Provenance;
 use super::chain_upkeep::ChainUpkeep;
 use super::discarder::Discarder;
 use super::inventory::Inventory;
-use super::line_marks::{Topic, note_of};
+use super::marks::{Mark, start_of};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::services::Services;
 use super::turn::{RETRY, Turn};
@@ -35,7 +35,7 @@ impl SetAsideReview {
         let has_loss = services.reconciler.losses.open().next().is_some();
         let inventory = &mut services.inventory;
         let (ledger, set_aside) = (inventory.ledger(), inventory.unnumbered.set_aside());
-        let now = (inventory.unnumbered.arrivals, ledger.withdrawn().len(), ledger.published());
+        let now = (inventory.unnumbered.arrivals, ledger.bar_count(), ledger.published());
         if self.reviewed == Some(now) || self.pause_until.is_some_and(|it| !turn.has_reached(it)) {
             return;
         }
@@ -47,7 +47,7 @@ impl SetAsideReview {
             let (chains, link) = (inventory.chains(), provenance.replaces);
             let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
             let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
-            let is_displaced = inventory.ledger().has_note(Topic::Displaced, note_of(&digest));
+            let is_displaced = inventory.ledger().marks().has(Mark::Displaced(start_of(&digest)));
             if is_displaced && link.is_none_or(|it| chains.admit(digest, it, true).is_ok()) {
                 inventory.unnumbered.order_adoption(digest);
                 turn.wake_at = Some(turn.now.monotonic);

@@ -90,7 +90,7 @@ impl SyncMessage {
             base: (base, ledger.running_hash_at(base).expect("it is within the count")),
             records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),
             withdrawn: (theirs.withdrawn_sum != summary.withdrawn_sum)
-                .then(|| ledger.withdrawn().iter().copied().collect()),
+                .then(|| ledger.bars().collect()),
             agreements: ledger.agreements().to_vec(),
             decisions: None,
             contexts: ledger.contexts().held().page_for(&theirs.contexts),

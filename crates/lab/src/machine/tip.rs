@@ -13,23 +13,23 @@ use library::Digest;
 use spectra::History;
 
 use super::ledger::Ledger;
-use super::line_marks::Topic;
+use super::marks::Mark;
 use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
 use super::turn::Turn;
 
 /// A curator may be told of something that no tip has.
 pub fn distrust_tips(ledger: &mut Ledger) {
-    ledger.note(Topic::TipUnsaved, Default::default());
+    ledger.mark(Mark::TipUnsaved);
 }
 
 /// No curator may be told of anything until this is over, or a restart could forget the mark.
 pub fn is_distrust_unsaved(ledger: &Ledger) -> bool {
-    ledger.is_withdrawal_unsaved(&Topic::TipUnsaved.with(Default::default()))
+    ledger.is_unsaved(&Mark::TipUnsaved.packed())
 }
 
 pub fn are_tips_trusted(ledger: &Ledger) -> bool {
-    !ledger.has_note(Topic::TipUnsaved, Default::default())
+    !ledger.marks().has(Mark::TipUnsaved)
 }
 
 /// Keeps the tip's file up to date.

@@ -16,7 +16,7 @@ use directory::{ContextVersion, Era, Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex, short_from_hex};
 use spectra::{LabId, Provenance, Revision};
 
-use crate::machine::{Agreement, Fact, VersionedContext};
+use crate::machine::{Agreement, Fact, Mark, VersionedContext};
 use crate::synced_file;
 
 pub struct LedgerFile {
@@ -109,6 +109,10 @@ fn lines(facts: &[Fact]) -> String {
             }
             Fact::Retired(number) => format!("retired {number}"),
             Fact::Withdrawn(digest) => format!("withdrawn {}", hex(digest)),
+            Fact::Marked(mark) => {
+                let (name, bytes) = mark.parts();
+                format!("mark {name} {}", hex(&bytes))
+            }
             Fact::Left => "left".to_owned(),
             Fact::Context(VersionedContext { digest, version, context }) => {
                 let ContextVersion { counter, author } = version;
@@ -122,7 +126,7 @@ fn lines(facts: &[Fact]) -> String {
 
 fn parse(line: &str) -> Option<Fact> {
     let (text, _) = line.rsplit_once(' ').filter(|(text, sum)| checksum(text) == *sum)?;
-    let digest_of = |digits| blake3::Hash::from_hex(digits).ok().map(Digest::from);
+    let digest_of = |digits: &str| blake3::Hash::from_hex(digits).ok().map(Digest::from);
     let era_of = |digits| u64::from_str_radix(digits, 16).ok().map(Era::numbered);
     Some(match text.split(' ').collect::<Vec<_>>()[..] {
         ["joined"] => Fact::Joined,
@@ -139,6 +143,10 @@ fn parse(line: &str) -> Option<Fact> {
         }),
         ["retired", number] => Fact::Retired(number.parse().ok()?),
         ["withdrawn", digest] => Fact::Withdrawn(digest_of(digest)?),
+        ["mark", name, digits] => {
+            let padded = digest_of(format!("{digits:0<64}").as_str())?;
+            Fact::Marked(Mark::from_parts(name, &padded)?)
+        }
         ["left"] => Fact::Left,
         ["context", digest, counter, author, ref words @ ..] => Fact::Context(VersionedContext {
             digest: digest_of(digest)?,
@@ -245,8 +253,8 @@ mod tests {
         });
         let earlier = vec![Era::numbered(0), Era::numbered(u64::MAX)];
         let agreed = Fact::Agreed(Agreement { era: Era::numbered(11), earlier, through: 1 });
-        let facts =
-            [Fact::Joined, record, agreed, Fact::Retired(1), Fact::Withdrawn([7; 32]), Fact::Left];
+        let (withdrawn, marked) = (Fact::Withdrawn([7; 32]), Fact::Marked(Mark::Closed([7; 16])));
+        let facts = [Fact::Joined, record, agreed, Fact::Retired(1), withdrawn, marked, Fact::Left];
         let file = file_of(1, folder.path());
         file.replace(&facts[..2]).unwrap();
         file.append(&facts[2..]).unwrap();

@@ -59,6 +59,8 @@ impl Running {
 pub struct Node {
     pub lab: usize,
     pub peers: Vec<NodeId>,
+    /// That of its links. Its machine is today's all the same.
+    pub version: u16,
     pub running: Option<Running>,
     /// Rises whenever the node starts or stops.
     pub run: u64,
@@ -88,6 +90,7 @@ impl Node {
         Node {
             lab,
             peers,
+            version: net::Level::THIRD,
             running: None,
             run: 0,
             disk: Disk::default(),
@@ -196,6 +199,16 @@ impl World {
     }
 
     pub fn send(&mut self, id: NodeId, event: Event) {
+        if let (&Event::Compared(peer, Ok(_)), Some(running)) = (&event, &self.nodes[id].running) {
+            let version = self.nodes[self.nodes[id].peers[peer]].version;
+            if running.machine.peer_version(peer) != Some(version) {
+                let run = self.nodes[id].run;
+                self.send(id, Event::PeerVersion { peer, version });
+                if self.nodes[id].run != run {
+                    return;
+                }
+            }
+        }
         if !matches!(event, Event::Timer) {
             trace!(self, "node {id} <- {}", crate::files::abridge(&event));
         }

@@ -302,7 +302,7 @@ fn a_replacement_outlasts_a_damaged_ledger_and_a_restored_directory() {
         world.replace(1, 2);
         let mut disks = world.copy_disks();
         for disk in &mut disks {
-            disk.ledger.retain(|fact| !matches!(fact, Fact::Withdrawn(_)));
+            disk.ledger.retain(|fact| !matches!(fact, Fact::Withdrawn(_) | Fact::Marked(_)));
             disk.is_ledger_whole = false;
         }
         world.go_back(EMPTY, Some(disks));
@@ -320,12 +320,30 @@ fn nothing_is_replaced_below_level_17_or_beside_a_node_of_an_earlier_release() {
             world.send(0, Event::Level(Level::SECOND));
             Refusal::LevelTooLow
         } else {
-            world.send(0, Event::PeerVersion { peer: 0, version: Level::SECOND });
+            world.nodes[1].version = Level::SECOND;
+            world.save([1]);
             Refusal::PeerTooOld
         };
         let reply = world.begin_replacing(0, link, 2, "");
         world.save([3]);
         assert_eq!((reply.take().unwrap().err(), world.published()), (Some(expected), (2, vec![])));
+    }
+}
+
+#[test]
+fn a_node_that_is_down_holds_up_replacements_unless_it_was_heard_after_its_upgrade() {
+    for was_upgraded in [false, true] {
+        for mut world in worlds().filter(|it| it.nodes.len() == 3) {
+            world.nodes[2].version = if was_upgraded { Level::THIRD } else { Level::SECOND };
+            world.go_back(EMPTY, Some(vec![Disk::default(); 3]));
+            world.save([1]);
+            world.run_for(ms(10_000));
+            (0..3).for_each(|node| world.stop_node(node, false));
+            (0..2).for_each(|node| world.start_node(node));
+            world.run_for(ms(10_000));
+            let refusal = world.first_machine().refuse_replacing().err();
+            assert_eq!(refusal, (!was_upgraded).then_some(Refusal::PeerUnheard));
+        }
     }
 }
 

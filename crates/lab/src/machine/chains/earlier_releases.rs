@@ -5,7 +5,7 @@ use directory::RecordedDeposit;
 use spectra::{ShortDigest, shorten};
 
 use super::{Chains, link_of, stem, successor};
-use crate::machine::line_marks::{LineMark, Topic};
+use crate::machine::marks::earlier::{meant, overrules, published};
 
 pub fn is_link_to(link: ShortDigest, old: &RecordedDeposit) -> bool {
     stem(&link) == stem(&old.digest)
@@ -17,15 +17,16 @@ impl Chains<'_> {
     pub(super) fn was_meant(self, new: &RecordedDeposit, old: &RecordedDeposit) -> bool {
         let (own, name) = (new.reading.provenance, shorten(&old.digest));
         let is_of_old = |bytes| old.reading.provenance.was_converted_into(&bytes);
-        let is_overruled = |time| self.ledger.has_note(Topic::Overrules(new.digest), time);
+        let is_overruled = |time| self.ledger.marks().has(overrules(&new.digest, time));
         let is_same_run = new.digest == successor(&old.digest)
             || own.was_converted_into(&name)
             || own.converted.is_some_and(is_of_old)
-            || self.ledger.has_mark(LineMark::Meant(new.digest, name));
+            || self.ledger.marks().has(meant(&new.digest, name));
         is_same_run
             && (!self.is_live(old)
                 || own.replaces == Some(name)
-                    && self.ledger.notes_on(Topic::Kept(old.digest)).all(is_overruled))
+                    && !self.was_kept(&old.digest)
+                    && self.ledger.marks().earlier_keepings(&old.digest).all(is_overruled))
     }
 
     /// Whether 0.4.0 had not published it when its run was withdrawn, or another took its link.
@@ -36,8 +37,8 @@ impl Chains<'_> {
             self.user_of(link).is_some_and(|it| is_first(it) && self.taken_over_by(it).is_some())
                 && self.live_instead_of(new.digest).any(is_first)
         };
-        self.ledger.has_mark(LineMark::Meant(new.digest, link))
-            && !self.ledger.has_mark(LineMark::Published(new.digest, link))
+        self.ledger.marks().has(meant(&new.digest, link))
+            && !self.ledger.marks().has(published(&new.digest, link))
             && (self.is_closed(link) && !self.is_live(old) || is_outrun())
     }
 

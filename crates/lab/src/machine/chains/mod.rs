@@ -19,7 +19,7 @@ use spectra::ShortDigest;
 
 pub use self::earlier_releases::is_link_to;
 use super::ledger::Ledger;
-use super::line_marks::{LineMark, Note, Topic, note_of};
+use super::marks::{DigestStart, Mark, start_of};
 use super::refusal::Refusal;
 
 /// The bytes of a link that name the replaced deposit.
@@ -54,7 +54,7 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
         _ if ledger.has_left() => Err(Refusal::Left),
         _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
         Some(number)
-            if ledger.is_retired(number) || ledger.has_note(Topic::Retired, note_of(digest)) =>
+            if ledger.is_retired(number) || ledger.marks().has(Mark::Retired(start_of(digest))) =>
         {
             Err(Refusal::Retired(number))
         }
@@ -140,16 +140,17 @@ impl<'a> Chains<'a> {
 
     /// The new numbers of retired files, which the directory has yet to retire.
     pub fn to_retire_again(self) -> impl Iterator<Item = u32> {
-        self.live_and_noted(Topic::Retired)
+        self.live_among(self.ledger.marks().retired())
     }
 
-    /// The numbers of the live deposits that the notes on this topic name.
-    pub fn live_and_noted(self, topic: Topic) -> impl Iterator<Item = u32> {
-        let padded = |note: Note, byte| std::array::from_fn(|at| *note.get(at).unwrap_or(&byte));
+    /// The numbers of those of these files that are live.
+    pub fn live_among(self, files: impl Iterator<Item = DigestStart>) -> impl Iterator<Item = u32> {
+        let padded =
+            |start: DigestStart, byte| std::array::from_fn(|at| *start.get(at).unwrap_or(&byte));
         let alike = move |it| {
             self.index.numbers.range((padded(it, 0), 0)..=(padded(it, u8::MAX), u32::MAX))
         };
-        let noted = self.ledger.notes_on(topic).flat_map(alike).map(|it| it.1);
+        let noted = files.flat_map(alike).map(|it| it.1);
         noted.filter(move |&it| self.ledger.record(it).is_some_and(|it| self.is_live(it)))
     }
 
@@ -243,11 +244,11 @@ impl<'a> Chains<'a> {
     }
 
     pub fn is_closed(self, link: ShortDigest) -> bool {
-        self.ledger.has_mark(LineMark::Closed(link))
+        self.ledger.marks().has(Mark::Closed(link))
     }
 
     pub fn is_ended(self, link: ShortDigest) -> bool {
-        self.ledger.has_mark(LineMark::Ended(link))
+        self.ledger.marks().has(Mark::Ended(link))
     }
 
     pub fn user_of(self, link: ShortDigest) -> Option<&'a RecordedDeposit> {
@@ -289,13 +290,22 @@ impl<'a> Chains<'a> {
 
     /// See [`api::Removals::kept`].
     pub fn times_kept(self) -> u32 {
-        let notes = |it: &RecordedDeposit| self.ledger.notes_on(Topic::Kept(it.digest)).count();
-        self.ledger.records_after(0).map(notes).sum::<usize>() as u32
+        let marks = self.ledger.marks();
+        let earlier =
+            self.ledger.records_after(0).flat_map(|it| marks.earlier_keepings(&it.digest));
+        (marks.kept(ShortDigest::default()).count() + earlier.count()) as u32
+    }
+
+    /// Release 0.4 left other marks for that.
+    fn was_kept(self, old: &Digest) -> bool {
+        let first = replacement_link(old, 0);
+        self.ledger.marks().kept(first).next().is_some_and(|it| stem(&it) == stem(&first))
     }
 
     /// Fails if a curator may have kept this deposit since an upload's sender had `seen` that count.
     pub fn refuse_kept(self, old: Digest, seen: Option<u32>) -> Result<(), Refusal> {
-        let was_kept = self.ledger.notes_on(Topic::Kept(old)).next().is_some();
+        let was_kept =
+            self.was_kept(&old) || self.ledger.marks().earlier_keepings(&old).next().is_some();
         let kept = self.ledger.record_of(&old).filter(|it| was_kept && self.is_live(it));
         let unseen = kept.filter(|_| seen.is_some_and(|seen| seen != self.times_kept()));
         unseen.map_or(Ok(()), |it| Err(Refusal::KeptSince(it.number)))

@@ -24,7 +24,7 @@ use crate::machine::chains::refuse_removed;
 use crate::machine::contexts::VersionedContext;
 use crate::machine::contexts::versions::copied;
 use crate::machine::ledger_copies::{LedgerCopies, Needed};
-use crate::machine::line_marks::LineMark;
+use crate::machine::marks::Mark;
 use crate::machine::protocol::{Action, ContextOf, PeerId, RecordTerms};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -324,7 +324,7 @@ impl Commit {
                     DirectoryError::Outdated | DirectoryError::CalledOff => {
                         let link = self.submission.deposit.reading.provenance.replaces;
                         if let Some(link) = link.filter(|_| *error == DirectoryError::CalledOff) {
-                            inventory.ledger_mut().mark(LineMark::Closed(link));
+                            inventory.ledger_mut().mark(Mark::Closed(link));
                         }
                         Stage::Outdated(reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
                     }

@@ -21,8 +21,8 @@ use spectra::ShortDigest;
 use super::confirmation::{DIRECTORY_TIMEOUT, Securing};
 use crate::machine::chains::{is_live, refuse_removed};
 use crate::machine::inventory::Inventory;
-use crate::machine::line_marks::{LineMark, Topic, note_of};
 use crate::machine::links::{close_run, end, links_to_end};
+use crate::machine::marks::Mark;
 use crate::machine::protocol::DepositName;
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -157,11 +157,11 @@ impl Removal {
     }
 }
 
-/// The note counts for [`api::Removals::kept`].
+/// The second mark counts for [`api::Removals::kept`].
 fn keep(digest: Digest, inventory: &mut Inventory) {
     let link = inventory.chains().open_link(digest);
-    inventory.ledger_mut().mark(LineMark::Closed(link));
-    inventory.ledger_mut().note(Topic::Kept(digest), note_of(blake3::hash(&link).as_bytes()));
+    inventory.ledger_mut().mark(Mark::Closed(link));
+    inventory.ledger_mut().mark(Mark::Kept(link));
 }
 
 /// To be called after a read of the directory.

@@ -62,7 +62,7 @@ pub enum Standing {
 
 pub fn to_compare(sender: Sender, inventory: &Inventory) -> Result<ToCompare, Refusal> {
     let ledger = inventory.ledger();
-    let (mut held, withdrawn) = (Vec::new(), ledger.withdrawn_files().copied().collect());
+    let (mut held, withdrawn) = (Vec::new(), ledger.withdrawn().iter().copied().collect());
     if sender == Sender::Http {
         return Ok(ToCompare { held, withdrawn });
     }

@@ -1,0 +1,123 @@
+//! What a ledger remembers beyond its records and removals. A mark is never taken back.
+//!
+//! The lab's nodes pass marks on together with withdrawals, and the directory
+//! [keeps them too](super::bar_mirror). Both get them [packed](packing).
+
+pub mod earlier;
+mod packing;
+
+use std::collections::BTreeSet;
+
+use directory::ContextVersion;
+use library::Digest;
+use spectra::ShortDigest;
+
+/// The start of a digest.
+pub type DigestStart = [u8; 12];
+
+pub fn start_of<const LENGTH: usize>(digest: &Digest) -> [u8; LENGTH] {
+    *digest.first_chunk().expect("it is shorter than a digest")
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PolicyChange {
+    /// The start of a hash of its author's name.
+    pub author: [u8; 4],
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// The directory commits no replacement with this [link](super::chains) any more.
+    Closed(ShortDigest),
+    /// And it has none. One that turns up later was lost by then.
+    Ended(ShortDigest),
+    /// A curator has closed it, to keep the deposit that it names.
+    Kept(ShortDigest),
+    /// The file was retired under a number which the ledger has given up.
+    Retired(DigestStart),
+    /// The file has had such a number, and so perhaps a receipt.
+    Displaced(DigestStart),
+    /// It was retired, and a restored directory was given its record without its bins.
+    Binless(DigestStart),
+    /// Some node has failed to save its [tip](super::tip) in time.
+    TipUnsaved,
+    /// A node has found this version of the file's context to be lost.
+    LostContext([u8; 8], ContextVersion),
+    /// Some node has [saved](super::policy_marks) it.
+    PolicyChanged(PolicyChange),
+    /// A curator has given it up for lost.
+    PolicyGivenUp(PolicyChange),
+    /// Some node has read of the [loss](super::loss_marks) with this hash in the directory.
+    LossFound(DigestStart),
+    /// It has read that the loss is mended or accepted.
+    LossEnded(DigestStart),
+    /// Each of the lab's nodes has run release 0.5 at level 17, and so cannot go back.
+    Upgraded,
+    /// One of [release 0.4](earlier) that cannot be read back, but only asked for.
+    Earlier([u8; 24]),
+}
+
+/// Sorted by kind.
+#[derive(Default)]
+pub struct Marks(BTreeSet<Mark>);
+
+impl Marks {
+    /// Says whether that was news.
+    pub fn insert(&mut self, mark: Mark) -> bool {
+        self.0.insert(mark)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Mark> {
+        self.0.iter().copied()
+    }
+
+    pub fn has(&self, mark: Mark) -> bool {
+        self.0.contains(&mark) || earlier::form_of(mark).is_some_and(|it| self.0.contains(&it))
+    }
+
+    /// What `read` finds in the marks from the `first` on, for as long as it finds something.
+    fn run<T>(&self, first: Mark, read: impl Fn(Mark) -> Option<T>) -> impl Iterator<Item = T> {
+        self.0.range(first..).copied().map_while(read)
+    }
+
+    /// The links from this one on.
+    pub fn kept(&self, first: ShortDigest) -> impl Iterator<Item = ShortDigest> {
+        self.run(Mark::Kept(first), |it| if let Mark::Kept(link) = it { Some(link) } else { None })
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = DigestStart> {
+        let read = |it| if let Mark::Retired(file) = it { Some(file) } else { None };
+        self.run(Mark::Retired(DigestStart::default()), read)
+    }
+
+    pub fn binless(&self) -> impl Iterator<Item = DigestStart> {
+        let read = |it| if let Mark::Binless(file) = it { Some(file) } else { None };
+        self.run(Mark::Binless(DigestStart::default()), read)
+    }
+
+    pub fn lost_contexts(&self, file: &Digest) -> impl Iterator<Item = ContextVersion> {
+        let start = start_of(file);
+        let read = move |it| match it {
+            Mark::LostContext(of, version) if of == start => Some(version),
+            _ => None,
+        };
+        let own = self.run(Mark::LostContext(start, ContextVersion::default()), read);
+        own.chain(self.earlier_lost_contexts(file))
+    }
+
+    pub fn policy_changes(&self) -> impl Iterator<Item = PolicyChange> {
+        let read = |it| if let Mark::PolicyChanged(change) = it { Some(change) } else { None };
+        self.run(Mark::PolicyChanged(PolicyChange::default()), read)
+    }
+
+    pub fn open_losses(&self) -> impl Iterator<Item = DigestStart> {
+        let read = |it| if let Mark::LossFound(loss) = it { Some(loss) } else { None };
+        let found = self.run(Mark::LossFound(DigestStart::default()), read);
+        found.filter(|loss| !self.has(Mark::LossEnded(*loss)))
+    }
+}
