@@ -16,7 +16,7 @@ A confirmation counts only if each replaced number was retired when it began. Ot
 
 ## Tests
 
-The lab's simulation allows no answer with both readings. The probe is `replaced_deposit_is_vouched_for_by_a_peer`.
+`two_nodes_know_that_the_replaced_number_is_retired_before_the_receipt` in the lab's simulation, and the probe `replaced_deposit_is_vouched_for_by_a_peer`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ pub enum Fact {
     Recorded(RecordedDeposit),
     Agreed(Agreement),
     Retired(u32),
-    /// Below level 17 it may be a [packed](Mark::packed) mark.
+    /// Below level 17 it may be a packed mark.
     Withdrawn(Digest),
     Marked(Mark),
     Left,

@@ -468,6 +468,12 @@ impl LabMachine {
             .map_or(Link::Closed, |it| Link::OpenTo(it.number))
     }
 
+    /// Whether it has this withdrawn digest or packed [`Mark`].
+    pub fn has_bar(&self, bar: &Digest) -> bool {
+        let marks = self.services.inventory.ledger().marks();
+        Mark::unpack(bar).map_or_else(|| self.is_withdrawn(bar), |it| marks.has(it))
+    }
+
     pub fn is_withdrawn(&self, digest: &Digest) -> bool {
         self.services.inventory.ledger().is_withdrawn(digest)
     }

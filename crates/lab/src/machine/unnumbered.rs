@@ -28,6 +28,8 @@ pub struct Unnumbered {
     to_erase: BTreeSet<Digest>,
     /// The disk has been told to erase these, and may do so even if they are sent again meanwhile.
     pub erasing: Vec<Digest>,
+    /// Those of the set aside that were awaited until this time.
+    given_up: BTreeMap<Digest, Instant>,
     /// Counts the files that have been set aside, and the orders to erase one.
     pub arrivals: u64,
     /// Why adopting has last failed, and how often it has.
@@ -90,6 +92,12 @@ impl Unnumbered {
         self.to_adopt.extend(self.set_aside.take(&digest));
     }
 
+    /// Whether it is set aside, and no record of it can be on its way.
+    pub fn is_at_rest(&self, digest: &Digest, turn: &mut Turn) -> bool {
+        self.set_aside.contains(digest)
+            && self.given_up.get(digest).is_none_or(|until| turn.has_reached(*until))
+    }
+
     pub fn order_erasure(&mut self, digest: Digest, turn: &mut Turn) {
         if self.set_aside.contains(&digest) && self.to_erase.insert(digest) {
             self.arrivals += 1;
@@ -103,8 +111,11 @@ impl Unnumbered {
 
     /// No request will number this file.
     pub fn give_up(&mut self, digest: Digest, turn: &mut Turn) {
+        let until = self.awaited.get(&digest).copied();
         if self.remove(&digest) {
             self.add(digest);
+            self.given_up.retain(|_, until| *until > turn.now.monotonic);
+            self.given_up.extend(until.map(|it| (digest, it)));
             turn.act(Action::Unstage(digest));
             turn.wake_at = Some(turn.now.monotonic);
         }

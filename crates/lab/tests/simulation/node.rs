@@ -59,7 +59,7 @@ impl Running {
 pub struct Node {
     pub lab: usize,
     pub peers: Vec<NodeId>,
-    /// That of its links. Its machine is today's all the same.
+    /// That of its links, and the level that it knows. Its machine is today's all the same.
     pub version: u16,
     pub running: Option<Running>,
     /// Rises whenever the node starts or stops.
@@ -133,7 +133,7 @@ impl World {
         let policy = decisions.policy(Permission::Trusted);
         let boot = Boot {
             peers: node.peers.len(),
-            level: net::Level::THIRD,
+            level: node.version,
             author: format!("{id}-{}", node.run),
             decisions: decisions.clone(),
             tip: node.tip.clone(),
@@ -267,8 +267,7 @@ impl World {
         {
             let has_decisions = decisions.is_none_or(|it| running.in_force.includes(&it));
             assert!(has_decisions, "a node ignores a decision that it heard");
-            let has_withdrawals =
-                withdrawn.iter().flatten().all(|it| running.machine.is_withdrawn(it));
+            let has_withdrawals = withdrawn.iter().flatten().all(|it| running.machine.has_bar(it));
             assert!(has_withdrawals, "a node ignores a withdrawal that it heard");
         }
         vouches.into_iter().for_each(|eras| self.vouch(id, eras));

@@ -336,6 +336,7 @@ fn a_node_that_is_down_holds_up_replacements_unless_it_was_heard_after_its_upgra
         for mut world in worlds().filter(|it| it.nodes.len() == 3) {
             world.nodes[2].version = if was_upgraded { Level::THIRD } else { Level::SECOND };
             world.go_back(EMPTY, Some(vec![Disk::default(); 3]));
+            world.start_lab();
             world.save([1]);
             world.run_for(ms(10_000));
             (0..3).for_each(|node| world.stop_node(node, false));
@@ -344,6 +345,20 @@ fn a_node_that_is_down_holds_up_replacements_unless_it_was_heard_after_its_upgra
             let refusal = world.first_machine().refuse_replacing().err();
             assert_eq!(refusal, (!was_upgraded).then_some(Refusal::PeerUnheard));
         }
+    }
+}
+
+#[test]
+fn two_nodes_know_that_the_replaced_number_is_retired_before_the_receipt() {
+    for mut world in worlds().filter(|it| it.nodes.len() > 1) {
+        world.save([1]);
+        let link = world.link_to_file(1);
+        let reply = world.begin_replacing(0, link, 2, "");
+        while reply.borrow().is_none() {
+            world.run_for(ms(1));
+        }
+        let knows = |it: &&crate::node::Node| it.disk.synced_ledger.contains(&Fact::Retired(1));
+        assert!(reply.take().unwrap().is_ok() && world.nodes.iter().filter(knows).count() >= 2);
     }
 }
 

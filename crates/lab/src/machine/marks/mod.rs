@@ -28,7 +28,7 @@ pub struct PolicyChange {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
-    /// The directory commits no replacement with this [link](super::chains) any more.
+    /// The directory commits no replacement with this link any more.
     Closed(ShortDigest),
     /// And it has none. One that turns up later was lost by then.
     Ended(ShortDigest),
@@ -40,21 +40,21 @@ pub enum Mark {
     Displaced(DigestStart),
     /// It was retired, and a restored directory was given its record without its bins.
     Binless(DigestStart),
-    /// Some node has failed to save its [tip](super::tip) in time.
+    /// Some node has failed to save its tip in time.
     TipUnsaved,
     /// A node has found this version of the file's context to be lost.
     LostContext([u8; 8], ContextVersion),
-    /// Some node has [saved](super::policy_marks) it.
+    /// Some node has saved it.
     PolicyChanged(PolicyChange),
     /// A curator has given it up for lost.
     PolicyGivenUp(PolicyChange),
-    /// Some node has read of the [loss](super::loss_marks) with this hash in the directory.
+    /// Some node has read of the loss with this hash in the directory.
     LossFound(DigestStart),
     /// It has read that the loss is mended or accepted.
     LossEnded(DigestStart),
     /// Each of the lab's nodes has run release 0.5 at level 17, and so cannot go back.
     Upgraded,
-    /// One of [release 0.4](earlier) that cannot be read back, but only asked for.
+    /// One of release 0.4 that cannot be read back, but only asked for.
     Earlier([u8; 24]),
 }
 

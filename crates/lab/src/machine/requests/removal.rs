@@ -34,7 +34,8 @@ enum Stage {
     /// The deposit was gone before. A revival may be under way, with a link that only a peer knows
     /// to be the open one. So that is closed only afterwards.
     Hearing(Digest, Securing),
-    Closing(Digest, Vec<ShortDigest>, Securing),
+    /// With the links that are to be ended, and the one that a later revival takes.
+    Closing(Digest, Vec<ShortDigest>, ShortDigest, Securing),
     Confirming(Securing),
 }
 
@@ -94,12 +95,17 @@ impl Removal {
             (Stage::Reading(..), Removed::Deposit(name)) => digest_named(name, services)?,
             (Stage::Reading(..), Removed::File(digest) | Removed::Replacements(digest))
             | (&Stage::Hearing(digest, _), _) => digest,
-            (Stage::Closing(digest, links, _), removed) => {
+            (Stage::Closing(digest, links, next, _), removed) => {
                 let chains = services.inventory.chains();
                 let is_left = |it: &&_| is_live(it, services.inventory.ledger());
                 let is_file = matches!(removed, Removed::File(_));
                 if !is_file || !chains.later(*digest).iter().any(is_left) {
-                    self.refuse_replaced(*digest, &services.inventory)?;
+                    let is_revived = chains.user_of(*next).is_some()
+                        && links.iter().all(|&it| chains.user_of(it).is_none())
+                        && !matches!(removed, Removed::Replacements(_));
+                    if !is_revived {
+                        self.refuse_replaced(*digest, &services.inventory)?;
+                    }
                     end(links, &mut services.inventory);
                     return Ok(Some(Stage::Confirming(Securing::begin(services, turn))));
                 }
@@ -116,8 +122,8 @@ impl Removal {
             Removed::Replacements(_) => keep(digest, inventory),
             _ => close_run(&files, inventory),
         }
-        let links = links_to_end(&files, inventory);
-        Ok(Some(Stage::Closing(digest, links, Securing::begin(services, turn))))
+        let (links, next) = (links_to_end(&files, inventory), inventory.chains().open_link(digest));
+        Ok(Some(Stage::Closing(digest, links, next, Securing::begin(services, turn))))
     }
 
     /// Returns the files whose replacements must be called off.
