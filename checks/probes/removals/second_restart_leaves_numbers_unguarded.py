@@ -9,6 +9,7 @@ from checks.harness.nodes import metric
 from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library
 from checks.harness.verdict import until
+from checks.probes.kits.old_disks import forget_tips
 
 with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     replicas, gateways, labs, aggregators = map(mesh.nodes, ("directory", "gateway", "lab", "aggregator"))
@@ -20,6 +21,7 @@ with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     time.sleep(3)
     until("A is saved", lambda: mesh.deposit(0, library([1]).encode()) == 201)
     stop(mesh, *going_back, *aggregators)
+    forget_tips(mesh)
     for node in going_back:
         shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
         start(mesh, node)

@@ -25,6 +25,8 @@ OLD = BINARY if IS_CONTROL else os.environ["SPECTRAMESH_OLD"]
 
 with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     need("it is saved and withdrawn", deposit(mesh, 30) and command(mesh, "withdraw", 1, "--yes"))
+    # First, or the old replica might give the last of its errors.
+    admin = run("admin", "revoke-researcher", "researcher-0000", "--mesh", mesh.folder, binary=OLD)
     *_, gateway, lab = old = [mesh.nodes(role)[-1] for role in ("directory", "aggregator", "gateway", "lab")]
     for node in old:
         end_node(node)
@@ -36,7 +38,6 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
         sys.exit(0)
     time.sleep(8)
     body = json.dumps({"spectra": [spectrum_of(peptide_number(1))]}).encode()
-    admin = run("admin", "revoke-researcher", "researcher-0000", "--mesh", mesh.folder, binary=OLD)
     faults = {
         "an old node is well": [node["name"] for node in old if is_well(node)],
         "an old node is not told to upgrade": [node["name"] for node in old[1:] if ADVICE not in log_of(mesh, node)],

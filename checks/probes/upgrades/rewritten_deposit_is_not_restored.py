@@ -84,10 +84,10 @@ def faults_of(folder, is_lost_before):
             yield "a number has changed its entries"
         if [outcome.get("deposit") for outcome in again[2:4]] != [3, 4]:
             yield f"a file that is read as before was not restored: {again[2:4]}"
-        refused = [(command, receipt["deposit"]) for command, receipt, outcome in zip(commands, old, again) if "deposit" not in outcome][1:]
+        refused = [(command, receipt) for command, receipt, outcome in zip(commands, old, again) if "deposit" not in outcome][1:]
         print(f"{len(old) - 1 - len(refused)} of {len(old) - 1} are restored, and not", [command[0].name for command, _ in refused])
-        for command, number in refused * 2:
-            if (outcome := deposit(mesh, command, f"--replace={number}")).get("replaced") != number:
+        for command, receipt in refused * 2:
+            if (outcome := deposit(mesh, command, f"--replace={receipt['deposit']}", "--digest", receipt["digest"])).get("replaced") != receipt["deposit"]:
                 yield f"{command[0].name} did not replace its deposit: {outcome}"
         live = [row for row in listed(mesh) if not row["retired"]]
         if len(live) != len(old) - 1 or any("restore" in row for row in live):

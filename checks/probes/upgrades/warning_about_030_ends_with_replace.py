@@ -4,7 +4,7 @@ import os
 import sys
 import tempfile
 
-from checks.harness.scene import staged
+from checks.harness.scene import raise_level, staged
 from checks.harness.spectra import PROTON, RESIDUES, WATER, library
 from checks.harness.users import await_count, listed
 from checks.harness.verdict import need, until
@@ -15,6 +15,7 @@ with tempfile.TemporaryDirectory() as folder:
     with staged("--labs", 1, folder=folder, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
         need("both are saved", [mesh.deposit(0, text.encode()) for text in FILES] == [201, 201])
     with staged(folder=folder) as mesh:
+        raise_level(mesh)
         await_count(mesh, "lab-0000", 2)
         if not all(row["earlier_revision"] for row in listed(mesh)):
             sys.exit(1)
