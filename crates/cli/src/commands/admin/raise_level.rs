@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use admin::{AdminFolder, NodeRelease, Releases};
 use anyhow::{Context, ensure};
-use directory::DirectoryClient;
+use directory::{DirectoryClient, LastCheckIn};
 use net::Role;
+use tokio::time::{sleep, timeout};
 
 const WAIT_FOR_SEATS: Duration = Duration::from_secs(30);
+/// A lab that reaches the directory checks in sooner than this.
+const WAIT_FOR_LABS: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct RaiseLevel {
@@ -42,6 +45,7 @@ impl RaiseLevel {
             println!("The mesh can rise from level {present} to {level}. Nothing was changed.");
         } else {
             directory.raise_level(level).await?;
+            let _ = timeout(WAIT_FOR_LABS, await_labs(&directory, &releases)).await;
             println!(
                 "The mesh is now at level {level}. No node can go back to a release without it."
             );
@@ -49,6 +53,21 @@ impl RaiseLevel {
         println!("{}", left_out(&releases, level));
         if self.dry_run { Ok(()) } else { await_keepers(&directory, &releases).await }
     }
+}
+
+/// A lab refuses what needs the level until it has heard of that, and a script may ask at once.
+async fn await_labs(directory: &DirectoryClient, releases: &Releases) -> anyhow::Result<()> {
+    let labs = releases.nodes.iter().filter(|node| node.role == Role::Lab.as_str() && !node.silent);
+    let running = BTreeSet::from_iter(labs.map(|node| &node.name));
+    let raised = directory.cursor().await?;
+    let is_unaware = |LastCheckIn { node, heard, .. }: &LastCheckIn| {
+        running.contains(&node.name)
+            && (heard.era != raised.era || heard.revision < raised.revision)
+    };
+    while directory.last_check_ins().await.iter().any(is_unaware) {
+        sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
 }
 
 /// A backup is the upgrade's next step. Its restore waits only for the keepers that it knows.
