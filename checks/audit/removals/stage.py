@@ -108,7 +108,9 @@ class Stage(Control):
 
     def admin(self, *words, must_work=True):
         """Every grant here is meant to end the removals before it, also those that came back after a restore."""
-        outcome = self.mesh.command("admin", *words, *["--lift"] * (words[0] in ("add-to-group", "reinstate-lab", "add-researcher")))
+        outcome = self.mesh.command("admin", *words)
+        if outcome.returncode == 1 and "came back after a restore" in outcome.stderr:
+            outcome = self.mesh.command("admin", *words, "--lift")
         self.step(f"admin {' '.join(words)}: {outcome.returncode} {outcome.stderr.strip()}")
         if must_work:
             is_any_out = any(name in self.blinded or not self.mesh.is_alive(name) for name in [*self.gateways, *self.aggregators])

@@ -8,7 +8,7 @@ import time
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.relays import LongLink
-from checks.harness.verdict import need, until
+from checks.harness.verdict import need, until, within
 
 with founded(OperatedMesh) as mesh:
     mesh.stop("gateway-1")
@@ -40,10 +40,12 @@ with founded(OperatedMesh) as mesh:
     line = until("the gateway uses one replica", only_line, 120)
     line.bytes_per_s = None if "control" in sys.argv else 15_000
     add_sheet("person", 5000)
+    newcomer = mesh.admin("add-researcher", "cy")  # A notice may bring the revocation, but only the pages after the sheet bring this.
     began, last = time.monotonic(), (0.0, None)
     need("the revocation is recorded", mesh.run("admin", "revoke-researcher", "bo").returncode in (0, 3))
     while (passed := time.monotonic() - began) < 90 and (answer := mesh.search([1], 1, stolen))[0] != 401:
         last = (passed, answer[0]) if answer[2].get(1) else last
         time.sleep(0.3)
     print(f"the revoked token last got hits {last[0]:.0f} s after its revocation, in an answer that is {last[1]}")
-    sys.exit(last[0] > 10)
+    print("the token from just before it works by then:", is_read := bool(within(10 - passed, lambda: mesh.search([1], 1, newcomer)[2].get(1))))
+    sys.exit(last[0] > 10 or not is_read)
