@@ -34,14 +34,15 @@ The node asks the directory each second which gateways lack a record. All that e
 
 ## A node that is taken out of `peers`
 
-The directory knows a lab's nodes only from check-ins, which it forgets when the replicas restart. So each node notes in `data_dir/peers.json` who has dialled it, and refuses corrections while its `peers` leave out one of those.
+The directory knows a lab's nodes only from check-ins, which it forgets when the replicas restart. So each node notes in `data_dir/peers.json` who has dialled it, and takes no change while its `peers` leave out one of those.
+At first it refused only corrections, which was [not enough](bugs/W210-dropped-node-is-covered-across-a-cut.md).
 A clean stop proves nothing, since the node may start again, read the directory, and then be cut off.
 
 ## What it costs, and what is left
 
-- If a gateway is down, a move needs one attended step. So does the first correction after a lab has shed a node.
+- If a gateway is down, a move needs one attended step. So does a lab that shrinks to one node, or swaps one for another.
 - Below level 17 the directory cannot say who has heard, so only the operator ends a handover.
 - The `join` of 0.4.0 opens no handover.
 - An operator who wrongly calls a machine stopped gets the old fault back.
 - A copy of a key on a second machine is the same key, and nothing here tells the two apart.
-- A node that was taken out of `peers` holds up only corrections. If it is cut off together with a gateway, it still vouches there without later deposits and withdrawals. The guide says to stop it first.
+- A node that loses `peers.json` with its disk forgets a peer that it has dropped, until that one dials it again.

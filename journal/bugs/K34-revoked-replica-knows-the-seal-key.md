@@ -24,5 +24,5 @@ The replicas break their links with the revoked one before the key goes into the
 
 ## What is left
 
-A backup from before the revocation has no secret that the thief lacks, which is [a limit](../../docs/reference/inherent-limits.md#keys-and-invitations).
+A backup from before the revocation has no secret that the thief lacks, which is [W212](W212-earlier-backup-trusts-a-revoked-replica.md).
 A notice has only the first key's seal, so a keeper that has heard a removal by that alone cannot give it back to a directory with further keys. It does not count as having saved it either.

@@ -1,6 +1,6 @@
 # P30: the registrar refuses a further node that was invited early
 
-Found by an independent tester of the fixes of joining. **It came from the fixes of P2 and P15.** With 0.3.0, both nodes join. It is partly fixed, and the rest is [an inherent limit](../../docs/reference/inherent-limits.md#keys-and-invitations).
+Found by an independent tester of the fixes of joining. **It came from the fixes of P2 and P15.** With 0.3.0, both nodes join. It is partly fixed.
 
 ## How it showed
 
@@ -23,6 +23,8 @@ In the second case, the further node's invitation now takes over the first one's
 
 The registrar still refuses if the first invitation is written again and the lab has no contact of its own. It also does if only the contact ties the node to its lab, and another lab with that contact joins meanwhile.
 Nothing then tells the lab from a second one of that name. A new invitation with `--add-node`, once the first node has joined, works.
+
+We called this an inherent limit, since the same command invites a second lab of that name. But the command is ours. If a name has an unused invitation, `invite` could ask which of the two is meant.
 
 ## Tests
 

@@ -39,6 +39,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | W191 | [Stored entries that name no peptide can crowd a match out of the ten hits](W191-nameless-entries-crowd-matches-out.md) |
 | K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
+| W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
+| P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
 | J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
@@ -61,7 +63,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | K30, K39 | [Faulty memory, or a member that lies, can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
 | K37 | [A permitted researcher can slowly copy a lab](K37-researcher-can-copy-a-lab.md) |
-| P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | F435 | [A lab that blocks its first researcher while it is cut off still shows them its bins](F435-first-block-while-cut-off.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
 
@@ -72,6 +73,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W225 | [A withdrawal is refused although it has taken effect](W225-refused-withdrawal-has-taken-effect.md) |
 | W220 | [A lab replaces while its node of 0.4.0 is down](W220-replacement-passes-a-stopped-node.md) |
 | W130 | [An earlier upload is erased although its record is on its way](W130-discarded-upload-has-a-record.md) |
+| W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
+| W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files](G50-refused-upload-gives-its-context-away.md) |
 | G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |

@@ -7,7 +7,7 @@ import sys
 import time
 
 from checks.harness.curating import command, deposit
-from checks.harness.nodes import paused, until_healthy
+from checks.harness.nodes import health, paused
 from checks.harness.scene import reconfigure, staged, stop
 from checks.harness.spectra import peptide_number, spectrum_of
 from checks.harness.verdict import need, until, within
@@ -26,7 +26,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     time.sleep(3)
     with paused(unlisted):
         reconfigure(mesh, peer, peers=[])
-        until_healthy(peer)
+        until("the peer is well, or only waits for that node", lambda: (said := health(peer))[0] == 200 or "leave out" in said[1])
         if is_confirmed := correct():
             stop(mesh, peer, *([] if "control" in sys.argv else mesh.nodes("directory")))
     if not is_confirmed:

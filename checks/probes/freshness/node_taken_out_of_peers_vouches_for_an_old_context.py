@@ -22,8 +22,8 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh:
     time.sleep(3)
     with paused(hung):
         reconfigure(mesh, other, peers=[])
+        until("the curator's word", lambda: command(mesh, "lab", "settle", "--old-machine-is-stopped", "--url", other["status_url"]))
         until_healthy(other)
-        command(mesh, "lab", "settle", "--old-machine-is-stopped", "--url", other["status_url"])
         need("the correction", command(mesh, "lab", "context", 1, "--disease", "", "--url", other["status_url"]))
         time.sleep(11)
         stop(mesh, other)

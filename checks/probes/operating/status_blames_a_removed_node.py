@@ -5,7 +5,7 @@ With CONTROL=1 the other is stopped first."""
 import os, re, time
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
-from checks.harness.verdict import judge, need, within
+from checks.harness.verdict import judge, need, until, within
 
 
 def the_lab_is_well():
@@ -24,6 +24,7 @@ def the_lab_is_well():
         config = mesh.folder / "hill/node.toml"
         config.write_text(re.sub(r"(?s)\npeers = \[.*?\]", "\npeers = []", config.read_text()))
         mesh.start("hill")
+        until("the curator's word", lambda: mesh.at_lab("hill", "/v1/old-machines", method="DELETE")[0] in (200, 404))
         mesh.deposit("hill", 2)
         if not within(30, lambda: mesh.run("status").returncode == 0):
             return [line for line in mesh.run("status").stdout.splitlines() if "hill" in line]

@@ -92,6 +92,11 @@ impl Standing {
         Vec::from_iter(BTreeSet::from_iter(names))
     }
 
+    /// Whether some node has been revoked, and has got no new key.
+    pub fn has_revoked_node(&self) -> bool {
+        self.revoked.iter().any(|key| self.live_keys_of(&key.name).is_empty())
+    }
+
     /// Whether `contact` is given, and is not this lab's.
     pub fn has_other_contact(&self, contact: Option<&str>) -> bool {
         contact.is_some_and(|it| it != self.contact.as_deref().unwrap_or_default())

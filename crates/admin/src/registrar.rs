@@ -146,7 +146,7 @@ impl Registrar {
         Some(nodes)
     }
 
-    /// The certificate, and if the invitation revokes a key, the directory's era before it did.
+    /// The certificate, and if it may follow a revoked key, the directory's era before the invitation was used.
     async fn redeem(
         &self,
         guest: &Identity,
@@ -166,7 +166,10 @@ impl Registrar {
         let purpose = stub.purpose.context(TOO_OLD)?;
         // Also for a repeated request, since the first may have been cut short after it had revoked.
         let is_new_key = purpose == Purpose::NewKey;
-        let era = if is_new_key { Some(self.directory.era().await?) } else { None };
+        // A further node may take the place of one that was revoked under another name.
+        let standing = self.folder.standing_of(&stub.terms.lab, &roster, &self.directory).await?;
+        let follows_a_key = is_new_key || standing.has_revoked_node();
+        let era = if follows_a_key { Some(self.directory.era().await?) } else { None };
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok((earlier.certificate, era));
@@ -178,7 +181,6 @@ impl Registrar {
         ensure!(!roster.used_invitations.iter().any(is_other_use), ALREADY_USED);
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
 
-        let standing = self.folder.standing_of(&stub.terms.lab, &roster, &self.directory).await?;
         let serial = serial_for(guest.serial);
         // A try that was cut short may have added the lab, but only after it had noted its key.
         // A restored folder may know no key at all.

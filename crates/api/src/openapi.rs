@@ -294,7 +294,7 @@ fn accept_loss() {}
 /// Say that the lab's old machines are stopped.
 ///
 /// A node that replaces another machine answers changes with 503 until every gateway has shut that
-/// machine out. One whose `peers` leave out a former peer answers corrections with 409. This ends both
+/// machine out. So does one whose `peers` leave out a node that could still answer. This ends both
 /// waits. It is safe to retry.
 #[utoipa::path(delete, path = "/v1/old-machines", tag = "lab", responses(
     (status = 200, description = "The node waits for no old machine.", body = crate::StoppedMachines),

@@ -67,7 +67,7 @@ pub fn describe_handover(awaited: &Awaited) -> String {
     };
     format!(
         "the machine that this node replaces may still answer through {who}, so the lab confirms no \
-         change. Wait until that machine is shut out there, or stop it and run `spectramesh lab \
-         settle --old-machine-is-stopped`"
+         change. Stop that machine and run `spectramesh lab settle --old-machine-is-stopped`. In a \
+         mesh at level 17 or later, you may instead wait until it is shut out there"
     )
 }

@@ -5,6 +5,7 @@ use directory::{Cause, Dispute};
 
 use crate::machine::{Health, OperatorReport, Refusal, SearchStatus};
 use crate::serving::lab::Lab;
+use crate::unlisted_nodes::reason_to_hold_changes;
 
 /// How many deposits the details name.
 const MAX_NAMED: usize = 20;
@@ -38,7 +39,7 @@ pub fn ailments(lab: &Lab) -> Vec<Ailment> {
     let hangs = storage.watch.check().err();
     let all = [
         report.has_left.then(|| Ailment::new(Cause::Left, Refusal::Left)),
-        storage.old_machines.open_handover().map(|text| Ailment::new(Cause::Handover, text)),
+        reason_to_hold_changes(&lab.driver).map(|text| Ailment::new(Cause::Handover, text)),
         hangs.map(|_| Ailment::new(Cause::DiskHangs, "its disk hangs, and so it refuses deposits")),
         report.cannot_erase.as_ref().map(|reason| {
             let summary = "a withdrawn deposit cannot be erased";

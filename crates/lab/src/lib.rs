@@ -23,6 +23,7 @@ mod search_log;
 mod serving;
 mod storage;
 mod synced_file;
+mod unlisted_nodes;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -88,6 +89,7 @@ pub async fn run(
     let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
     let (disk, asking) = (storage.clone(), directory.clone());
     tokio::spawn(async move { disk.old_machines.see_handover_through(&asking).await });
+    tokio::spawn(unlisted_nodes::review_callers_forever(driver.clone(), directory.clone()));
     let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {
         let own = endpoint.identity().clone();

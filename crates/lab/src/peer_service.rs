@@ -16,6 +16,7 @@ use crate::machine::{Event, Request, Response};
 use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::replication::{budgets, notices, withdrawn_hashes};
 use crate::storage::disk_watch::DiskHangs;
+use crate::unlisted_nodes::has_dropped_another;
 
 const MAX_LINKS: usize = 128;
 /// Apart from the curators' parsers, so that a peer's small deposit waits for no large one here.
@@ -52,6 +53,9 @@ pub async fn serve(
         };
         if storage.old_machines.note_caller(&caller) {
             tokio::task::spawn_blocking(move || storage.old_machines.save_callers());
+        }
+        if has_dropped_another(&service.driver, &caller.name) {
+            continue;
         }
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let service = service.clone();

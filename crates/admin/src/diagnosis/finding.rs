@@ -110,9 +110,9 @@ pub(super) fn advice(cause: Cause) -> &'static str {
              restore, the lab's `/healthz` says whether it needs `spectramesh lab settle`."
         }
         Cause::Handover => {
-            "The administrator should bring those gateways back, or revoke any that is gone for \
-             good. Or stop the old machine, and run `spectramesh lab settle \
-             --old-machine-is-stopped` at the new one."
+            "Stop the old machine, and run `spectramesh lab settle --old-machine-is-stopped` at this \
+             node. From level 17 on, the wait also ends once that machine is revoked, and every \
+             gateway has heard so or is revoked itself."
         }
         Cause::DiskHangs | Cause::DiskFails | Cause::PolicyUnsaved => {
             "Check the node's disk, and that the node may write to its folders."

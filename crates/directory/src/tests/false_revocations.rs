@@ -190,3 +190,23 @@ async fn a_revoked_replica_makes_up_no_revocation_and_every_backup_takes_the_tru
         assert_eq!(revoked.contains(&7), is_taken);
     }
 }
+
+/// W212, which is open.
+#[tokio::test]
+#[should_panic(expected = "the revoked replica could have made that seal")]
+async fn an_earlier_backup_takes_no_revocation_that_a_revoked_replica_could_make() {
+    let mut cluster = Cluster::start(3, 4).await;
+    let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let backup = cluster.copy_disk(cluster.healed().await);
+    persist(|| admin.revoke_certificate(11)).await;
+    persist(|| admin.add_seal_key()).await;
+    persist(|| admin.revoke_certificate(7)).await;
+    let heard = persist(|| gateway.changes_since(Cursor::default())).await.revocations;
+    let under_the_first_key = heard.iter().find(|one| one.revocation == Revocation::Certificate(7));
+    let given = [under_the_first_key.unwrap().clone()];
+
+    super::abandoned_disks::restart_all(&mut cluster, Some(&backup)).await;
+    persist(|| gateway.give_back(&given)).await;
+    let revoked = persist(|| admin.roster()).await.revoked_certificates;
+    assert!(!revoked.contains(&7), "the revoked replica could have made that seal");
+}

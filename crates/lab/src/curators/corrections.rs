@@ -36,7 +36,6 @@ pub async fn correct(
     let fields = serde_json::from_slice(&body).map_err(|error| wrong(error.to_string()))?;
     let seen = headers.get(CONTEXT_VERSION).map(|it| String::from_utf8_lossy(it.as_bytes()).into());
     let context = DepositContext::from_map(&fields)?;
-    super::handover::require_no_unlisted_node(&api).await?;
     let saving = async {
         api.driver.send(Event::Losses(losses.on_record().await.map_err(Refusal::NotRecorded)?));
         api.driver

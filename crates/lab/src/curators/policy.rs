@@ -99,7 +99,7 @@ pub async fn change(
 /// The lab's nodes that this one's `peers` leave out, or nothing if the directory does not say.
 async fn unlisted_nodes(api: &CuratorApi) -> Option<Vec<String>> {
     let asking = tokio::time::timeout(WAIT_FOR_DIRECTORY, api.directory.other_nodes());
-    Some(super::handover::beyond_peers(api, asking.await.ok()?.ok()?))
+    Some(crate::unlisted_nodes::beyond_peers(&api.driver, asking.await.ok()?.ok()?))
 }
 
 /// `DELETE /v1/policy/losses`.

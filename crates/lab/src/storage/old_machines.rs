@@ -12,15 +12,24 @@ use directory::keepers::Awaited;
 use directory::{DirectoryClient, Handover, describe_handover};
 use net::{Identity, NetConfig};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
+pub const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+/// A node that has dialled this one, and so counts on it to pass changes on.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Caller {
+    pub key: Identity,
+    /// This node's `peers` when it was last among them. Empty if it never was.
+    pub listed_among: Vec<String>,
+}
 
 pub struct OldMachines {
     handover: Handover,
     /// Empty once the handover is over. It never opens again while the node runs.
     awaited: Mutex<Option<Awaited>>,
-    /// The nodes that have dialled this one, by name. Each counts on it to pass changes on.
-    callers: Mutex<BTreeMap<String, Identity>>,
+    /// By name.
+    callers: Mutex<BTreeMap<String, Caller>>,
     callers_file: PathBuf,
     saving: Mutex<()>,
 }
@@ -63,18 +72,34 @@ impl OldMachines {
         Ok(self.awaited.lock().take().is_some())
     }
 
-    pub fn callers(&self) -> BTreeMap<String, Identity> {
+    pub fn callers(&self) -> BTreeMap<String, Caller> {
         self.callers.lock().clone()
     }
 
     /// Says whether it is news, which is then to be [saved](Self::save_callers).
-    pub fn note_caller(&self, node: &Identity) -> bool {
-        self.callers.lock().insert(node.name.clone(), node.clone()).as_ref() != Some(node)
+    pub fn note_caller(&self, key: &Identity) -> bool {
+        let mut callers = self.callers.lock();
+        let is_new = callers.get(&key.name).is_none_or(|known| known.key != *key);
+        if is_new {
+            callers.insert(key.name.clone(), Caller { key: key.clone(), listed_among: Vec::new() });
+        }
+        is_new
+    }
+
+    /// Likewise, for the callers of these `names`, which have answered at some of the `peers`.
+    pub fn note_listed(&self, names: &[String], peers: &[String]) -> bool {
+        let mut is_new = false;
+        for caller in self.callers.lock().values_mut() {
+            if names.contains(&caller.key.name) && caller.listed_among != peers {
+                (caller.listed_among, is_new) = (peers.to_vec(), true);
+            }
+        }
+        is_new
     }
 
     /// Blocks.
-    pub fn forget_callers(&self, names: &[String]) {
-        self.callers.lock().retain(|name, _| !names.contains(name));
+    pub fn forget_callers(&self, gone: &[Caller]) {
+        self.callers.lock().retain(|_, caller| !gone.contains(caller));
         self.save_callers();
     }
 

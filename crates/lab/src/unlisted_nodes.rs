@@ -1,0 +1,97 @@
+//! A node that was taken out of `peers` cannot tell that the lab has gone on without it. So it holds up
+//! changes like any [old machine](crate::storage::old_machines), until it is shut out or called stopped.
+
+use std::sync::Arc;
+
+use directory::DirectoryClient;
+
+use crate::driver::Driver;
+use crate::storage::old_machines::{Caller, REVIEW_EVERY};
+
+/// Those of the lab's `others` that this node's `peers` leave out. A peer that has never answered
+/// has no name here, so it is among them if any other is.
+pub fn beyond_peers(driver: &Driver, mut others: Vec<String>) -> Vec<String> {
+    let named = driver.query(|machine| machine.peer_names());
+    others.retain(|name| !named.contains(name));
+    if others.len() + named.len() > driver.peers().len() { others } else { Vec::new() }
+}
+
+/// The nodes that have dialled this one, and that its `peers` leave out.
+pub fn unlisted_callers(driver: &Driver) -> Vec<Caller> {
+    let mut callers = driver.storage().old_machines.callers();
+    let names = beyond_peers(driver, callers.keys().cloned().collect());
+    names.iter().filter_map(|name| callers.remove(name)).collect()
+}
+
+fn peer_addresses(driver: &Driver) -> Vec<String> {
+    driver.peers().iter().map(|peer| peer.address.clone()).collect()
+}
+
+/// Those of them that could answer for the lab without a change that this node has confirmed.
+fn awaited_callers(driver: &Driver) -> Vec<Caller> {
+    let (mut unlisted, peers) = (unlisted_callers(driver), peer_addresses(driver));
+    unlisted.retain(|caller| could_vouch_without_a_change(&caller.listed_among, &peers));
+    unlisted
+}
+
+/// If so, the `caller` must not count this node as its second copy. It may never have met the dropped one.
+pub fn has_dropped_another(driver: &Driver, caller: &str) -> bool {
+    awaited_callers(driver).iter().any(|it| it.key.name != caller && !it.listed_among.is_empty())
+}
+
+/// In words, if this node must take no change.
+pub fn reason_to_hold_changes(driver: &Driver) -> Option<String> {
+    if let Some(handover) = driver.storage().old_machines.open_handover() {
+        return Some(handover);
+    }
+    let names =
+        Vec::from_iter(awaited_callers(driver).into_iter().map(|it| it.key.name)).join(", ");
+    (!names.is_empty()).then(|| {
+        format!(
+            "this node's `peers` leave out {names}, which may still answer for the lab, so it confirms \
+             no change. Add that node to `peers`, or stop it and run `spectramesh lab settle \
+             --old-machine-is-stopped`"
+        )
+    })
+}
+
+/// A node vouches together with all of its peers but one. So it hears of a change that two of them have.
+fn could_vouch_without_a_change(peers_then: &[String], peers_now: &[String]) -> bool {
+    let has_only_shrunk =
+        peers_now.len() < peers_then.len() && peers_now.iter().all(|it| peers_then.contains(it));
+    peers_now.is_empty() || !has_only_shrunk
+}
+
+/// Notes which callers are listed, and forgets each unlisted one once every gateway has shut it out.
+pub async fn review_callers_forever(driver: Arc<Driver>, directory: DirectoryClient) {
+    let peers = peer_addresses(&driver);
+    loop {
+        let names = driver.query(|machine| machine.peer_names());
+        if driver.storage().old_machines.note_listed(&names, &peers) {
+            driver.storage().blocking(|disk| disk.old_machines.save_callers()).await;
+        }
+        let mut revoked = unlisted_callers(&driver);
+        revoked.retain(|caller| directory.endpoint().has_shut_out(&caller.key));
+        if !revoked.is_empty()
+            && let Ok(awaited) = directory.gateways_lacking_revocations([].into()).await
+            && awaited.is_empty()
+        {
+            driver.storage().blocking(move |disk| disk.old_machines.forget_callers(&revoked)).await;
+        }
+        tokio::time::sleep(REVIEW_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unlisted_node_is_harmless_only_if_two_of_its_peers_get_every_change() {
+        let list = |peers: &str| Vec::from_iter(peers.chars().map(String::from));
+        let is_feared = |(then, now)| could_vouch_without_a_change(&list(then), &list(now));
+        assert_eq!([("bc", "b"), ("bcd", "d"), ("bcd", "bc")].map(is_feared), [false; 3]);
+        let others = [("b", ""), ("bc", ""), ("b", "c"), ("bc", "d"), ("bc", "bd"), ("", "b")];
+        assert_eq!(others.map(is_feared), [true; 6]);
+    }
+}
