@@ -102,7 +102,11 @@ impl Storage {
             tip_file: TipFile::of(id, &authority, &policy_file.path),
             policy_file,
             read_alike: read_alike::ReadAlike::open(data_dir),
-            old_machines: old_machines::OldMachines::open(data_dir, endpoint.config()),
+            old_machines: old_machines::OldMachines::open(
+                data_dir,
+                endpoint.config(),
+                &endpoint.identity().name,
+            ),
             withdrawn_hashes,
             held_index: HashIndex::in_folder(data_dir.join("hashes/held")),
             withdrawn_index: HashIndex::in_folder(data_dir.join("hashes/withdrawn")),

@@ -36,10 +36,13 @@ pub struct OldMachines {
 
 impl OldMachines {
     /// Blocks.
-    pub fn open(data_dir: &Path, files: &NetConfig) -> OldMachines {
+    pub fn open(data_dir: &Path, files: &NetConfig, own_name: &str) -> OldMachines {
         let (handover, callers_file) = (Handover::of_key(files), data_dir.join("peers.json"));
         let saved = std::fs::read(&callers_file).unwrap_or_default();
-        let callers = Mutex::new(serde_json::from_slice(&saved).unwrap_or_default());
+        let mut callers: BTreeMap<String, _> = serde_json::from_slice(&saved).unwrap_or_default();
+        // The folder may be a copy of a peer's.
+        callers.remove(own_name);
+        let callers = Mutex::new(callers);
         let awaited = Mutex::new(handover.unconfirmed());
         OldMachines { handover, awaited, callers, callers_file, saving: Mutex::default() }
     }
@@ -110,5 +113,20 @@ impl OldMachines {
         if let Err(error) = net::replace_file(&self.callers_file, &text, 0o644) {
             tracing::warn!(%error, "cannot note which nodes count on this one");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_on_a_copy_of_its_peers_folder_does_not_wait_for_itself() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |name| OldMachines::open(folder.path(), &NetConfig::in_dir(folder.path()), name);
+        let first = open("first");
+        first.note_caller(&Identity::lab("second", spectra::LabId(0), "hill"));
+        first.save_callers();
+        assert_eq!(["first", "second"].map(|name| open(name).callers().len()), [1, 0]);
     }
 }
