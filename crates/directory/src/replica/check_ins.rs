@@ -227,13 +227,18 @@ impl Core {
         // A node of another era gets all revocations, however they are numbered, and must not be held up.
         let is_same_era = self.machine.read().state.cursor().era == cursor.era;
         if is_same_era { self.require_sound().await } else { self.require_no_doubt() }?;
-        let (mut news, notices) = {
+        let (mut news, mut notices) = {
             let machine = self.machine.read();
             (machine.news_since(cursor, node), machine.state.all_notices_since(cursor, node.role))
         };
         news.roll_call = *roll_call.borrow();
         let child = (node.lab_id(), node.name.clone());
         news.tree = self.registry().news(&child, &query, Instant::now().into());
+        // A notice of removals comes with the page that has them.
+        notices.retain(|notice| match notice {
+            Notice::Removals { revision, .. } => *revision <= news.cursor.revision,
+            _ => true,
+        });
         news.notices = self.sign_notices(notices)?;
         if news.has_gone_back {
             self.probation.note_loss(Instant::now().into());
