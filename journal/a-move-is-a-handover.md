@@ -34,7 +34,7 @@ The node asks the directory each second which gateways lack a record. All that e
 
 ## A node that is taken out of `peers`
 
-The directory knows a lab's nodes only from check-ins, which it forgets when the replicas restart. So each node notes in `data_dir/peers.json` who has dialled it, and takes no change while its `peers` leave out one of those.
+The directory knows a lab's nodes only from check-ins, which it forgets when the replicas restart. So each node notes in `data_dir/peers.json` who has dialled it, and takes no change while its `peers` leave out one of those that they once had.
 At first it refused only corrections, which was [not enough](bugs/W210-dropped-node-is-covered-across-a-cut.md).
 A clean stop proves nothing, since the node may start again, read the directory, and then be cut off.
 

@@ -21,7 +21,7 @@ Every change now waits, with the handover's 503 and its line in `status` (`lab/u
 | Option | Verdict |
 |---|---|
 | Confirm a change once every gateway has it | It needs no operator, but adds a wait to every later change, and one gateway that is down stops the lab |
-| Take no link while any caller is unlisted | A lab that grows would fall apart until all its nodes had restarted |
+| Wait for callers that were never listed too | One call with a spare key would stop the lab, and so would a new node until the others list it. So only the guide sees to it that they do |
 
 ## Tests
 

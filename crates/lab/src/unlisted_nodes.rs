@@ -36,7 +36,7 @@ fn awaited_callers(driver: &Driver) -> Vec<Caller> {
 
 /// If so, the `caller` must not count this node as its second copy. It may never have met the dropped one.
 pub fn has_dropped_another(driver: &Driver, caller: &str) -> bool {
-    awaited_callers(driver).iter().any(|it| it.key.name != caller && !it.listed_among.is_empty())
+    awaited_callers(driver).iter().any(|it| it.key.name != caller)
 }
 
 /// In words, if this node must take no change.
@@ -56,10 +56,11 @@ pub fn reason_to_hold_changes(driver: &Driver) -> Option<String> {
 }
 
 /// A node vouches together with all of its peers but one. So it hears of a change that two of them have.
+/// A caller that was never listed is no dropped node, and one call must not stop the lab.
 fn could_vouch_without_a_change(peers_then: &[String], peers_now: &[String]) -> bool {
     let has_only_shrunk =
         peers_now.len() < peers_then.len() && peers_now.iter().all(|it| peers_then.contains(it));
-    peers_now.is_empty() || !has_only_shrunk
+    !peers_then.is_empty() && (peers_now.is_empty() || !has_only_shrunk)
 }
 
 /// Notes which callers are listed, and forgets each unlisted one once every gateway has shut it out.
@@ -90,8 +91,8 @@ mod tests {
     fn an_unlisted_node_is_harmless_only_if_two_of_its_peers_get_every_change() {
         let list = |peers: &str| Vec::from_iter(peers.chars().map(String::from));
         let is_feared = |(then, now)| could_vouch_without_a_change(&list(then), &list(now));
-        assert_eq!([("bc", "b"), ("bcd", "d"), ("bcd", "bc")].map(is_feared), [false; 3]);
-        let others = [("b", ""), ("bc", ""), ("b", "c"), ("bc", "d"), ("bc", "bd"), ("", "b")];
+        assert_eq!([("bc", "b"), ("bcd", "d"), ("", "")].map(is_feared), [false; 3]);
+        let others = [("b", ""), ("bc", ""), ("b", "c"), ("bc", "d"), ("bc", "bd"), ("b", "b")];
         assert_eq!(others.map(is_feared), [true; 6]);
     }
 }
