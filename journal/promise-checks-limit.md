@@ -28,8 +28,11 @@ The curators and the fixed streams took about three of the mesh's four cores, so
 
 Both. The limit is measured again before each episode at 70% or 90%, downwards only and in steps of 15%. The steady size keeps it true within the episode. An episode at 25% keeps the last limit.
 
-A calm is judged by the limit from before its episode's faults. So that a new measurement hides no lasting harm, it must reach 35% of the last one. That is what the old rule asked: half of the batches, at 70%.
-A loss that builds up over many episodes is no longer judged, since it cannot be told from the history's growth. The summary lists the limits.
+A calm is judged by the limit from before its episode's faults. So that a new measurement hides no lasting harm, it must reach 35% of the first one. That is what the old rule asked: half of the batches, at 70%.
+The limit is also measured after the last episode, whose calm may have had a lowered load. The summary lists the limits.
+
+At first each limit was held only against the one before (d36a7c45). A second reader rejected that: three falls could leave 5% of the capacity and pass, and no load after them would show it.
+A mesh that its own history slows that much should fail too. So the third row above now fails, with 19%, on fewer cores than the check asks for. The fourth passes with 87%.
 
 The record now says who used the mesh's cores. With 12 labs on these cores, the fixed load alone fills them after 300 s, and `--labs 6` leaves room.
 

@@ -25,7 +25,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 from . import capacity, contexts, cores, curators, data, inspector, known_bugs, load, planted, repairs, steady_size, verdict, whole_runs
 from .capacity import SHARES
 from .episodes import DRAWN
-from .history import History
+from .history import LIGHT, History
 from .limits import LIMITED, Limits
 from .mesh import Mesh
 from .regions import REGIONAL
@@ -156,9 +156,11 @@ def run(options):
         revoke()  # These keys are tried throughout every episode.
         capacity.settle(faults, options.rate or capacity.rising(shared))
         for place, (episode, share) in enumerate(episodes(options)):
-            if place and not options.rate:
-                capacity.measure_again(faults, share)
+            if place and share > LIGHT and not options.rate:
+                capacity.measure_again(faults)
             faults.play(episode, share)
+        if not options.rate:
+            capacity.measure_again(faults)
         faults.load(SHARES[0])
         time.sleep(4)
         shared.stop.value = True

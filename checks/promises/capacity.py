@@ -1,8 +1,5 @@
 """The mesh's limit: the highest rate at which 95% of the main load's batches are complete within a second."""
 import time
-from itertools import pairwise
-
-from .history import LIGHT
 
 SHARES = [0.25, 0.7, 0.9]
 REST = 6  # After a measurement, which ends in an overload. Nothing may be refused for that from 5 s on.
@@ -45,15 +42,15 @@ def settle(faults, limit):
     time.sleep(REST)
 
 
-def measure_again(faults, share):
+def measure_again(faults):
     """A lab's history grows, and slows it. The calm after an episode is judged by the limit from before that episode's faults."""
-    if share > LIGHT:
-        faults.record.note("load", share=9, pressed=True)
-        settle(faults, falling(faults.shared, faults.limit))
+    faults.record.note("load", share=9, pressed=True)
+    settle(faults, falling(faults.shared, faults.limit))
 
 
 def kept(h):
-    """Measuring again must not hide what faults have cost for good. The mesh must still carry half of a bearable load, as in a calm."""
-    for (_, before), (at, after) in pairwise((each["at"], each["batches_per_s"]) for each in h.of("limit")):
-        if after < BEARABLE / 2 * before:
-            yield "LIV-1", "the mesh lost most of its capacity", at, f"{after:.0f} batches a second, of {before:.0f} at the last measurement"
+    """Measuring again must hide no lasting loss, even one that builds up. So the mesh must carry half of the load that was bearable at first."""
+    (_, first), *later = ((each["at"], each["batches_per_s"]) for each in h.of("limit"))
+    for at, limit in later:
+        if limit < BEARABLE / 2 * first:
+            yield "LIV-1", "the mesh lost most of its capacity", at, f"{limit:.0f} batches a second, of {first:.0f} at first"

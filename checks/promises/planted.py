@@ -306,7 +306,7 @@ def save_a_copy(h):
     return {"deposit": h.of("deposit") + [{**real, "name": data.copy(data.reading(real["name"], 99)), "replaces": None, "body": {**real["body"], "deposit": number, "digest": "planted"}}]}
 
 
-IN_DEPOSITS += [("LIV-1", lambda h: {"limit": h.of("limit") + [{"at": h.zero, "batches_per_s": 0.34 * h.of("limit")[-1]["batches_per_s"]}]})]
+IN_DEPOSITS += [("LIV-1", lambda h: {"limit": h.of("limit") + [{"at": h.zero, "batches_per_s": left * h.of("limit")[0]["batches_per_s"]} for left in (0.7, 0.5, 0.34)]})]
 IN_ANSWERS += [("REP-1", double_a_run), ("REP-1", drop_a_run)]
 IN_DEPOSITS += [
     ("SAV-1", change_a_replacement(lose_a_replacement)), ("REP-4", change_a_replacement(save_the_refused)),
