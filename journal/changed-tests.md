@@ -759,3 +759,19 @@ Each was judged by a tester who had not written it.
 | The finder's probe of P70 | Two others took its place | **Rejected.** They passed while the answer was wrong, so P70 is open. The finder's probe is back as its expected failure |
 | `a_run_that_is_not_synthetic_loses_that_origin_and_no_other` | An upload must omit `origin`, and not empty it | Justified, since the old one demanded X42. **Not as strict,** so X47 is open |
 | The probe of Q11 | `old_lab_leaves_numbers_unguarded` has its open part | Accepted. No probe stages a mesh that stays at level 15 |
+
+## The redesign of replacements, and the promise check's limit
+
+A tester who had written none of it read each change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The promise check's limit | It is measured again, and was held against the one before | **Rejected, and mended.** [Each limit is now held against the first](promise-checks-limit.md), and the last episode gets one too. The 35% is the old rule's half of 70% |
+| Its rule for an answer with a kill's stamp | It is not called late | Accepted. It covers only stamps within the kill of that gateway |
+| The simulation's model of chains | It requires exactly one reading, unless a disk was lost and the directory restored | Stricter. The old one excused a gap in an answer after any restore, and a double until the end |
+| The simulation's scenes of lines | New scenes for the states that remain | Accepted. No scene was left to check that two nodes have saved the retirement before a replacement's receipt, and one does again |
+| `a_replacement_under_way_is_called_off_by_keeping_its_deposit`, `a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway` | They follow the new order of steps | As strict |
+| `a_node_that_cannot_place_a_notice_retires_nothing_and_does_not_vouch` | It starts with no retirement | A little looser: it no longer shows that an earlier retirement stays |
+| `withdrawing_a_rival_advises_erasing_the_other`, and two unit tests | Deleted | Accepted. A loser gets no number, and a scene keeps the rivals of earlier releases |
+| `half_done_replacements_are_upgraded` | It looks under `set_aside` | Accepted. It no longer asks which deposit the file replaces, which is [W224](bugs/W224-adoption-withdraws-a-deposit-unannounced.md) |
+| `two_replacements_get_receipts` | It repeats a plain deposit after a 503 | As strict about G41. **The retry hid [W223](bugs/W223-needless-refusals-around-replacements.md),** which has its own probe now |

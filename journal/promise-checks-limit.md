@@ -51,3 +51,8 @@ Parts 1, 3 and 4 were not run again. The table also has what the runs without fa
 | A replacement gets 503, "another deposit is under way", for up to 2 s | With no fault | 0.4.0 compares it with the file of an earlier race's loser, until that is erased. We read one spell |
 
 So no whole run of 0.4.0 exits with 0, even with no fault: the last three rows need none.
+
+## A run of the mended form
+
+Part 2 ran once with seed 920417, six labs and a debug build, while a whole CI run took up to three of the mesh's four cores. So its limit fell from 606 to 9, the rule failed it, and no verdict that rests on timing counts.
+Every planted breach was caught. The one other violation was a run with no reading (REP-1), which had the shape of W225. The mended form has not run on quiet cores.
