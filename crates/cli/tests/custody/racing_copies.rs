@@ -63,6 +63,7 @@ async fn assert_one_of_racing_copies_is_saved(lab: &Lab, nodes: &[&str]) {
 #[tokio::test]
 async fn of_copies_that_come_at_once_one_is_saved() {
     assert_one_of_racing_copies_is_saved(&Lab::of_nodes(1).await, &[LAB]).await;
+    assert_one_of_racing_copies_is_saved(&Lab::of_nodes(3).await, &NODES).await;
 }
 
 #[tokio::test]

@@ -20,52 +20,92 @@ const WAIT_FOR_INDEX: Duration = Duration::from_secs(10);
 /// That is enough for a deposit of half a million spectra.
 const WAIT_FOR_KEEPING: Duration = Duration::from_secs(3);
 
-pub async fn compare(
-    api: &CuratorApi,
-    request: &Arc<DepositRequest>,
-    ToCompare { held, withdrawn }: ToCompare,
-) -> Result<Comparison, DepositError> {
-    let (driver, storage) = (&api.driver, api.driver.storage());
-    let asks_again = request.sender != Sender::Http;
-    let without_hashes = gather(storage, driver.peers(), withdrawn, asks_again).await?;
-    let without_hashes = without_hashes.ok_or(Refusal::NoPeer)?;
-    let (withdrawn, waived) = storage.withdrawn_hashes.list();
-    let comparison =
-        Comparison { without_hashes, waived: waived.into_iter().collect(), ..Default::default() };
-    if held.is_empty() && withdrawn.is_empty() {
-        return Ok(comparison);
+/// Those of an upload's entries, and those that its sender has made of its run.
+type Hashes = (SpectrumHashes, Vec<u64>);
+
+/// It reads the upload once, however often that is judged.
+pub struct Comparer {
+    api: Arc<CuratorApi>,
+    request: Arc<DepositRequest>,
+    hashes: Option<Arc<Hashes>>,
+}
+
+impl Comparer {
+    pub fn new(api: Arc<CuratorApi>, request: Arc<DepositRequest>) -> Comparer {
+        Comparer { api, request, hashes: None }
     }
 
-    let (mut own, of_run) = hashes_of(api, request).await?;
-    let (request, driver) = (request.clone(), driver.clone());
-    let runtime = tokio::runtime::Handle::current();
-    let looking = storage.blocking(move |disk| {
-        let with_reading = |(digest, recorded): (Digest, Option<_>)| {
-            Some((digest, recorded.or_else(|| disk.library.reading_of(&digest))?.entries))
+    pub async fn compare(
+        &mut self,
+        ToCompare { held, withdrawn }: ToCompare,
+    ) -> Result<Comparison, DepositError> {
+        let (driver, storage) = (self.api.driver.clone(), self.api.driver.storage().clone());
+        let asks_again = self.request.upload.sender != Sender::Http;
+        let without_hashes = gather(&storage, driver.peers(), withdrawn, asks_again).await?;
+        let without_hashes = without_hashes.ok_or(Refusal::NoPeer)?;
+        let (withdrawn, waived) = storage.withdrawn_hashes.list();
+        let comparison = Comparison {
+            without_hashes,
+            waived: waived.into_iter().collect(),
+            ..Default::default()
         };
-        let from_log = |digest: &Digest| {
-            let _within = runtime.enter();
-            disk.library.spectrum_hashes(digest).inspect_err(|_| driver.note_file(*digest))
-        };
-        let held = Vec::from_iter(held.into_iter().filter_map(with_reading));
-        let held = disk.held_index.compare(&held, from_log, &mut own, &of_run)?;
-        let withdrawn = Vec::from_iter(withdrawn.into_iter().map(|digest| (digest, None)));
-        let kept = |digest: &Digest| disk.withdrawn_hashes.read(digest);
-        let withdrawn = disk.withdrawn_index.compare(&withdrawn, kept, &mut own, &of_run)?;
-        let mut namesakes = Vec::from_iter(held.keys().copied());
-        namesakes.retain(|digest| is_namesake(disk, &request, digest));
-        Ok::<_, library::Error>(Comparison { held, withdrawn, namesakes, ..comparison })
-    });
-    // The work goes on, so the next try finds more of it done.
-    let mut looking = std::pin::pin!(looking);
-    loop {
-        match timeout(WAIT_FOR_INDEX, &mut looking).await {
-            Ok(comparison) => return Ok(comparison?),
-            Err(_) => match storage.held_index.lacking() + storage.withdrawn_index.lacking() {
-                0 => {}
-                lacking => return Err(DepositError::Hashing(lacking)),
-            },
+        if held.is_empty() && withdrawn.is_empty() {
+            return Ok(comparison);
         }
+
+        let (hashes, request) = (self.hashes().await?, self.request.clone());
+        let runtime = tokio::runtime::Handle::current();
+        let looking = storage.blocking(move |disk| {
+            let (own, of_run) = &*hashes;
+            let with_reading = |(digest, recorded): (Digest, Option<_>)| {
+                Some((digest, recorded.or_else(|| disk.library.reading_of(&digest))?.entries))
+            };
+            let from_log = |digest: &Digest| {
+                let _within = runtime.enter();
+                disk.library.spectrum_hashes(digest).inspect_err(|_| driver.note_file(*digest))
+            };
+            let held = Vec::from_iter(held.into_iter().filter_map(with_reading));
+            let held = disk.held_index.compare(&held, from_log, own, of_run)?;
+            let withdrawn = Vec::from_iter(withdrawn.into_iter().map(|digest| (digest, None)));
+            let kept = |digest: &Digest| disk.withdrawn_hashes.read(digest);
+            let withdrawn = disk.withdrawn_index.compare(&withdrawn, kept, own, of_run)?;
+            let mut namesakes = Vec::from_iter(held.keys().copied());
+            namesakes.retain(|digest| is_namesake(disk, &request, digest));
+            Ok::<_, library::Error>(Comparison { held, withdrawn, namesakes, ..comparison })
+        });
+        // The work goes on, so the next try finds more of it done.
+        let mut looking = std::pin::pin!(looking);
+        loop {
+            match timeout(WAIT_FOR_INDEX, &mut looking).await {
+                Ok(comparison) => return Ok(comparison?),
+                Err(_) => match storage.held_index.lacking() + storage.withdrawn_index.lacking() {
+                    0 => {}
+                    lacking => return Err(DepositError::Hashing(lacking)),
+                },
+            }
+        }
+    }
+
+    /// See [`UploadStep::Learn`](crate::machine::UploadStep::Learn).
+    pub async fn learn(&mut self, digest: Digest) -> Result<(), DepositError> {
+        let storage = self.api.driver.storage().clone();
+        if storage.withdrawn_hashes.has(&digest) || storage.library.holds(&digest) {
+            return Ok(());
+        }
+        let sample = self.hashes().await?.0.clone().into_sample();
+        if !sample.is_empty() {
+            storage.blocking(move |disk| disk.withdrawn_hashes.keep(&digest, &sample)).await?;
+        }
+        Ok(())
+    }
+
+    async fn hashes(&mut self) -> Result<Arc<Hashes>, DepositError> {
+        if let Some(hashes) = &self.hashes {
+            return Ok(hashes.clone());
+        }
+        let (_turn, request) = (self.api.parsers.acquire().await, self.request.clone());
+        let hashes = self.api.driver.storage().blocking(move |_| hashes_of(&request)).await?;
+        Ok(self.hashes.insert(Arc::new(hashes)).clone())
     }
 }
 
@@ -78,44 +118,20 @@ pub async fn keep_hashes(api: &CuratorApi) {
     let _ = timeout(WAIT_FOR_KEEPING, keeping).await;
 }
 
-/// The upload is the very file of a withdrawn deposit, so it shows the scans that the lab has erased.
-pub async fn learn(
-    api: &CuratorApi,
-    request: &Arc<DepositRequest>,
-    digest: Digest,
-) -> Result<(), DepositError> {
-    let storage = api.driver.storage();
-    if storage.withdrawn_hashes.has(&digest) || storage.library.holds(&digest) {
-        return Ok(());
+/// Blocks.
+fn hashes_of(request: &DepositRequest) -> Result<Hashes, DepositError> {
+    let (mut own, mut bytes) = (SpectrumHashes::default(), Vec::new());
+    parse::survey(request, |entry| own.push(entry))?;
+    if let Some(file) = &request.marks {
+        file.read().and_then(|mut it| it.read_to_end(&mut bytes)).map_err(library::Error::from)?;
     }
-    let sample = hashes_of(api, request).await?.0.into_sample();
-    if !sample.is_empty() {
-        storage.blocking(move |disk| disk.withdrawn_hashes.keep(&digest, &sample)).await?;
-    }
-    Ok(())
-}
-
-/// Those of the upload's entries, and those that its sender has made of its run.
-async fn hashes_of(
-    api: &CuratorApi,
-    request: &Arc<DepositRequest>,
-) -> Result<(SpectrumHashes, Vec<u64>), DepositError> {
-    let (_turn, request) = (api.parsers.acquire().await, request.clone());
-    let hashing = api.driver.storage().blocking(move |_| {
-        let (mut own, mut bytes) = (SpectrumHashes::default(), Vec::new());
-        parse::survey(&request, |entry| own.push(entry))?;
-        if let Some(file) = &request.marks {
-            file.read()
-                .and_then(|mut it| it.read_to_end(&mut bytes))
-                .map_err(library::Error::from)?;
-        }
-        Ok((own, Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes))))
-    });
-    hashing.await
+    let of_run = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+    Ok((own.sorted(), of_run.collect()))
 }
 
 fn is_namesake(disk: &Storage, request: &DepositRequest, digest: &Digest) -> bool {
     let name =
         || disk.library.name_of(digest).or_else(|| Some(disk.library.verify(digest).ok()?.name));
-    request.answer.replace == Some(Replace::Known) && name().is_some_and(|it| it == request.name)
+    request.upload.answer.replace == Some(Replace::Known)
+        && name().is_some_and(|it| it == request.name)
 }

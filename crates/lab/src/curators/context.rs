@@ -10,7 +10,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderMap, header};
 use directory::DirectoryClient;
 use library::Digest;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::bare_numbers::BareNumbers;
 use super::block_spread::SpreadWatch;
@@ -43,8 +43,6 @@ pub struct CuratorApi {
     pub(super) searches: Arc<SearchLog>,
     pub(super) uploads: UploadPlaces,
     pub(super) parsers: Arc<Semaphore>,
-    /// A command holds this from its comparison until its file is in the log, where the next finds it.
-    pub(super) comparing: Mutex<()>,
     pub(super) spread: SpreadWatch,
     pub(super) directory: DirectoryClient,
     pub(super) progress: UploadProgress,
@@ -71,7 +69,6 @@ impl CuratorApi {
             searches,
             uploads,
             parsers,
-            comparing: Mutex::default(),
             spread,
             directory,
             progress: UploadProgress::default(),

@@ -1,6 +1,7 @@
 //! Depositing, listing and withdrawing, and leaving the mesh.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use api::{
     Answer, Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Problem,
@@ -15,16 +16,17 @@ use axum::response::IntoResponse;
 use context::{DepositContext, Field};
 use directory::MAX_DEPOSIT_NAME;
 use serde::Deserialize;
-use spectra::Revision;
+use spectra::{Provenance, Revision};
 
 use super::comparing::keep_hashes;
 use super::context::{CuratorApi, deposit_named, parameters};
 use super::dropped_commands;
-use super::parse::{Conversion, DepositRequest};
-use super::saving::{now, save};
+use super::parse::DepositRequest;
+use super::saving::save;
 use super::upload;
 use crate::machine::{
-    DepositName, Event, GivenContext, ListedDeposit, Refusal, Request, Response, Sender,
+    DepositName, Event, GivenContext, ListedDeposit, Refusal, Request, Response, Seen, Sender,
+    Upload,
 };
 
 #[derive(Deserialize)]
@@ -63,12 +65,13 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    fn conversion(&self) -> Result<Option<Conversion>, Problem> {
+    /// The digest of the files that a client has converted, and the revision of its readers.
+    fn conversion(&self) -> Result<Option<(library::Digest, Revision)>, Problem> {
         let sources = self.sources.as_ref().map(blake3::Hash::from_hex);
         match (sources, self.revision.map(Revision)) {
             (None, None) => Ok(None),
             (Some(Ok(sources)), Some(revision)) if revision.has_digests() => {
-                Ok(Some(Conversion { sources: sources.into(), revision }))
+                Ok(Some((sources.into(), revision)))
             }
             _ => Err(Problem::bad_request(
                 "sources takes 64 hexadecimal digits, and goes with a revision of 3 or more",
@@ -141,7 +144,7 @@ pub async fn deposit(
     }
     let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
     let is_by_command = header("user-agent").is_some_and(|it| it.starts_with("spectramesh/"));
-    let is_by_dropped_command = dropped_commands::has_sent(&headers);
+    let may_only_restore = dropped_commands::has_sent(&headers);
     let sender = match is_by_command || conversion.is_some() || answer.replace.is_some() {
         _ if only_new => Sender::Watcher,
         true => Sender::Command,
@@ -154,7 +157,7 @@ pub async fn deposit(
         let wrong = "SpectraMesh-Seen takes TAG[/DEPOSITS[/KEPT]], from /v1/removals";
         seen.next().map(str::parse::<u32>).transpose().map_err(|_| Problem::bad_request(wrong))
     };
-    let (seen, seen_deposits, seen_kept) = (tag, count()?, count()?);
+    let seen = Seen { tag, deposits: count()?, kept: count()? };
     let converted_from = header(api::CONVERTED_FROM).map(|it| blake3::Hash::from_hex(&*it));
     let converted_from = converted_from.transpose().map_err(|_| {
         Problem::bad_request("SpectraMesh-Converted-From takes 64 hexadecimal digits")
@@ -174,28 +177,28 @@ pub async fn deposit(
     };
     let mut body = upload::Incoming::of(api.progress.count(&headers, body));
     let marks = upload::receive_marks(&storage, &mut body, marks).await?;
-    let upload = upload::receive(&storage, &mut body, u64::MAX).await?;
+    let upload::Received { digest, file } = upload::receive(&storage, &mut body, u64::MAX).await?;
     drop(body);
-    let bytes = upload.file.written();
+    let (bytes, converted_from) = (file.written(), converted_from.map(Into::into));
+    let revision = conversion.map_or(Revision::CURRENT, |it| it.1.min(Revision::CURRENT));
+    let converted =
+        conversion.map(|_| Provenance::name_conversion(&digest, converted_from.as_ref()));
+    let upload = Upload {
+        bytes: digest,
+        sources: conversion.map(|it| it.0),
+        origin: conversion.map_or(Some(digest), |_| converted_from),
+        provenance: Provenance { converted, ..Provenance::of(revision) },
+        answer,
+        sender,
+        may_only_restore,
+        seen,
+        revival,
+        context,
+    };
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
-        let request = DepositRequest {
-            name,
-            skip_invalid,
-            upload,
-            conversion,
-            converted_from: converted_from.map(Into::into),
-            marks,
-            sender,
-            is_by_dropped_command,
-            seen,
-            seen_deposits,
-            seen_kept,
-            answer,
-            revival,
-            context,
-            parser: None.into(),
-        };
+        let request =
+            DepositRequest { name, skip_invalid, upload, file, marks, parser: None.into() };
         let saved = save(&api, request).await;
         drop((place, under_way));
         saved.inspect_err(|refusal| {
@@ -262,7 +265,8 @@ pub async fn removals(
     api.driver.request(Request::HearPolicies).await?;
     let (tag, deposits) = api.driver.query(|it| (it.removals_tag(), it.deposits_so_far()));
     let kept = api.driver.query(|it| it.kept_so_far());
-    Ok(Json(api::Removals { tag, deposits, kept, now: now() }))
+    let now = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64);
+    Ok(Json(api::Removals { tag, deposits, kept, now }))
 }
 
 pub async fn leave(

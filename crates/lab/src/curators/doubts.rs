@@ -4,12 +4,22 @@ use api::{DepositName, Question};
 use library::Likeness;
 
 use super::error::DepositError;
-use crate::machine::{Standing, Suspect};
+use super::known_files::KnownFiles;
+use crate::machine::{Doubt, Standing, Suspect};
 
 const MAX_NUMBERS_SHOWN: usize = 20;
 
-/// See [`Doubt::Copies`](crate::machine::Doubt::Copies).
-pub fn ask(same: &[Suspect], possible: &[Suspect], is_known: bool) -> DepositError {
+/// `known` is the deposit that was last examined.
+pub fn ask(doubt: Doubt, known: Option<&KnownFiles>) -> DepositError {
+    let known = || known.expect("only a deposit that was examined raises this doubt");
+    match doubt {
+        Doubt::OtherFlags => known().ask_about_flags(),
+        Doubt::LostAndReadOtherwise => known().ask_about_loss(),
+        Doubt::Copies { same, possible, is_known } => ask_about_copies(&same, &possible, is_known),
+    }
+}
+
+fn ask_about_copies(same: &[Suspect], possible: &[Suspect], is_known: bool) -> DepositError {
     let is_removed = |it: &Suspect| matches!(it.standing, Standing::Withdrawn | Standing::Retired);
     let (removed, live): (Vec<_>, Vec<_>) = same.iter().copied().partition(is_removed);
     let name = |it: &Suspect| DepositName { deposit: it.number, digest: library::hex(&it.digest) };

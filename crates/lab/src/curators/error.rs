@@ -4,7 +4,7 @@ use api::{Problem, Question};
 use axum::http::StatusCode;
 use directory::DirectoryError;
 
-use crate::machine::Refusal;
+use crate::machine::{Objection, Refusal};
 use crate::storage::disk_watch::DiskHangs;
 
 #[derive(Debug, thiserror::Error)]
@@ -101,6 +101,23 @@ impl DepositError {
                 "the file is faulty, and its curator was told how".to_owned()
             }
             other => other.to_string(),
+        }
+    }
+}
+
+impl From<Objection> for DepositError {
+    fn from(objection: Objection) -> DepositError {
+        match objection {
+            Objection::Refusal(refusal) => refusal.into(),
+            Objection::Removed(number) => DepositError::Removed(number),
+            Objection::Replaced { old, new } => DepositError::Replaced { old, new },
+            Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
+            Objection::Withdrawn(number) => DepositError::Withdrawn(number),
+            Objection::Overtaken(number) => DepositError::Overtaken(number),
+            Objection::AfterAnother => DepositError::AfterAnother,
+            Objection::MayBeWithdrawn => DepositError::MayBeWithdrawn,
+            Objection::OldOneKept(number) => DepositError::OldOneKept(number),
+            Objection::MayOnlyRestore => DepositError::DroppedCommand,
         }
     }
 }

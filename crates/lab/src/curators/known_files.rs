@@ -9,12 +9,11 @@ use spectra::{Provenance, Revision, ShortDigest};
 
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport, Survey};
-use crate::machine::{Evidence, Link, Recognised};
+use crate::machine::{Evidence, Finding};
 use crate::storage::Storage;
 
 /// A deposit that is durable on this disk.
 pub struct Staged {
-    pub digest: Digest,
     pub manifest: Manifest,
     pub report: ParseReport,
 }
@@ -27,7 +26,7 @@ impl Staged {
         digest: Digest,
         replaces: Option<ShortDigest>,
     ) -> Result<Staged, DepositError> {
-        let deposit = (digest, request.provenance(replaces));
+        let deposit = (digest, Provenance { replaces, ..request.upload.provenance });
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
         let (manifest, report) = parse::stage(
             &disk.library,
@@ -37,7 +36,7 @@ impl Staged {
             request.skip_invalid,
             Readers::Current,
         )?;
-        Ok(Staged { digest, manifest, report })
+        Ok(Staged { manifest, report })
     }
 
     /// The recorded deposit, from an upload that has its entries.
@@ -52,12 +51,14 @@ impl Staged {
         let builder = disk.library.index().builder();
         let (manifest, report) =
             parse::stage(&disk.library, builder, request, deposit, true, readers)?;
-        Ok(Staged { digest: record.digest, manifest, report })
+        Ok(Staged { manifest, report })
     }
 }
 
 /// An upload beside the deposit that the lab has of the same files.
 pub struct KnownFiles {
+    digest: Digest,
+    record: Option<RecordedDeposit>,
     held: Option<Manifest>,
     /// Or why this release cannot read them.
     survey: Result<Survey, String>,
@@ -72,10 +73,11 @@ impl KnownFiles {
     pub fn read(
         disk: &Storage,
         request: &DepositRequest,
-        found: &Recognised,
+        digest: Digest,
+        recorded: Option<RecordedDeposit>,
     ) -> Result<KnownFiles, DepositError> {
-        let record = found.record.as_ref();
-        let held = held(disk, &found.digest, record)?;
+        let record = recorded.as_ref();
+        let held = held(disk, &digest, record)?;
         let survey = match parse::survey(request, |_| ()) {
             Err(DepositError::Unreadable(reason)) => Err(reason),
             survey => Ok(survey?),
@@ -86,24 +88,43 @@ impl KnownFiles {
         let entries = held.as_ref().map_or(proof.map(|it| it.1), |it| it.provenance.entries);
         let is_same = survey.as_ref().is_ok_and(|survey| entries == Some(survey.entries));
         // A run that was converted with earlier readers repeats their mistakes.
-        let is_read_anew = request.provenance(None).revision == Revision::CURRENT;
+        let is_read_anew = request.upload.provenance.revision == Revision::CURRENT;
         record.filter(|_| is_same && is_read_anew).inspect(|it| disk.read_alike.note(it));
-        Ok(KnownFiles { held, survey, is_same, restored_by: proof.map(|it| it.0) })
+        Ok(KnownFiles {
+            digest,
+            record: recorded,
+            held,
+            survey,
+            is_same,
+            restored_by: proof.map(|it| it.0),
+        })
     }
 
-    /// `link_of` judges the provenance of the file that is held.
-    pub fn evidence(&self, link_of: impl FnOnce(Provenance) -> Link) -> Evidence {
-        Evidence {
-            link: self.held.as_ref().map_or(Link::None, |it| link_of(it.provenance)),
+    pub fn finding(&self, disk: &Storage) -> Finding {
+        let describe = |mut manifest: Manifest| {
+            // It must be described as its record is.
+            manifest.provenance.entries.take_if(|_| !manifest.provenance.revision.has_digests());
+            disk.describe(self.digest, manifest)
+        };
+        let evidence = Evidence {
             is_held: self.held.is_some(),
             has_same_entries: self.is_same,
             had_same_entries: self.restored_by.is_some(),
-        }
+            ..Evidence::default()
+        };
+        Finding::Examined(evidence, self.held.clone().map(describe))
     }
 
-    pub fn confirm(self, digest: Digest) -> Staged {
-        let manifest = self.held.expect("only a deposit that is held is confirmed");
-        confirmed(digest, manifest, self.survey, self.is_same)
+    /// For a receipt that confirms the deposit.
+    pub fn into_report(self) -> ParseReport {
+        let warning = match self.survey {
+            Ok(survey) if self.is_same => return survey.report,
+            Ok(_) => api::DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned(),
+            Err(reason) => format!(
+                "an earlier release made this deposit, and a new one would be refused: {reason}"
+            ),
+        };
+        ParseReport { warnings: vec![warning], ..Default::default() }
     }
 
     pub fn restore(
@@ -117,14 +138,13 @@ impl KnownFiles {
         }
         let readers = self.restored_by.expect("only entries that are proved are restored");
         let manifest = Staged::again(disk, request, record, readers)?.manifest;
-        Ok(confirmed(record.digest, manifest, self.survey, false))
+        Ok(Staged { manifest, report: self.into_report() })
     }
 
-    pub fn ask_about_loss(self, record: &RecordedDeposit) -> DepositError {
-        match self.survey {
-            Err(reason) => DepositError::Unrestorable { number: record.number, reason },
-            Ok(_) => ask(
-                record,
+    pub fn ask_about_loss(&self) -> DepositError {
+        match self.survey.as_ref().map_err(String::clone) {
+            Err(reason) => DepositError::Unrestorable { number: self.name().deposit, reason },
+            Ok(_) => self.ask(
                 "which is lost. This release cannot be sure to read them as they were read then, \
                  and a number never changes its entries, so nothing was restored. Copy the \
                  deposit's file from a backup of log/. If the command converted them, try that of \
@@ -133,13 +153,25 @@ impl KnownFiles {
             ),
         }
     }
-}
 
-pub fn ask_about_flags(record: &RecordedDeposit) -> DepositError {
-    ask(
-        record,
-        "which was read with other flags. To withdraw it and deposit them as they are read now",
-    )
+    pub fn ask_about_flags(&self) -> DepositError {
+        self.ask(
+            "which was read with other flags. To withdraw it and deposit them as they are read now",
+        )
+    }
+
+    fn ask(&self, why: &str) -> DepositError {
+        let name @ DepositName { deposit, .. } = self.name();
+        let words =
+            format!("these files are deposit {deposit}, {why}, add --replace (replace=known)");
+        let question = Question { same: vec![name], must_replace: true, ..Question::default() };
+        DepositError::Asks(words, question)
+    }
+
+    fn name(&self) -> DepositName {
+        let deposit = self.record.as_ref().map_or(0, |it| it.number);
+        DepositName { deposit, digest: library::hex(&self.digest) }
+    }
 }
 
 /// The manifest of the copy that is whole and durable here, with a digest of its entries even if
@@ -162,30 +194,6 @@ fn held(
     match disk.library.verify_and_sync(digest).and_then(with_digest) {
         Err(library::Error::Damaged(_)) => Ok(None),
         secured => Ok(Some(secured?)),
-    }
-}
-
-fn confirmed(
-    digest: Digest,
-    mut manifest: Manifest,
-    survey: Result<Survey, String>,
-    is_same: bool,
-) -> Staged {
-    // It must be described as its record is.
-    manifest.provenance.entries.take_if(|_| !manifest.provenance.revision.has_digests());
-    let warning = match survey {
-        Ok(survey) if is_same => return Staged { digest, manifest, report: survey.report },
-        Ok(_) => api::DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned(),
-        Err(reason) => {
-            format!(
-                "an earlier release made this deposit, and a new one would be refused: {reason}"
-            )
-        }
-    };
-    Staged {
-        digest,
-        manifest,
-        report: ParseReport { warnings: vec![warning], ..Default::default() },
     }
 }
 
@@ -222,16 +230,4 @@ fn readers_of(
         }
     }
     Ok(None)
-}
-
-fn name_of(record: &RecordedDeposit) -> DepositName {
-    DepositName { deposit: record.number, digest: library::hex(&record.digest) }
-}
-
-fn ask(record: &RecordedDeposit, why: &str) -> DepositError {
-    let number = record.number;
-    let words = format!("these files are deposit {number}, {why}, add --replace (replace=known)");
-    let question =
-        Question { same: vec![name_of(record)], must_replace: true, ..Question::default() };
-    DepositError::Asks(words, question)
 }

@@ -18,7 +18,6 @@ mod read_ahead;
 mod saving;
 mod searches;
 mod settlement;
-mod staging;
 mod upload;
 mod upload_places;
 mod upload_progress;

@@ -1,6 +1,5 @@
 //! Reading an uploaded file, to look at it or to stage it. All of this blocks.
 
-use api::Answer;
 use formats::{FileError, LibraryItem, LibraryReader, Readers};
 use index::SegmentBuilder;
 use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
@@ -10,8 +9,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::error::DepositError;
 use super::read_ahead::read_ahead;
-use super::upload::Upload;
-use crate::machine::{self, GivenContext, Sender};
+use crate::machine::Upload;
 
 const MAX_PROBLEMS_LISTED: usize = 1000;
 /// A smaller file is parsed in a few hundredths of a second, so a second thread would gain nothing.
@@ -24,54 +22,12 @@ pub struct DepositRequest {
     pub name: String,
     pub skip_invalid: bool,
     pub upload: Upload,
-    /// Present if a client has converted the curator's files into the upload.
-    pub conversion: Option<Conversion>,
-    /// See [`api::CONVERTED_FROM`].
-    pub converted_from: Option<Digest>,
-    /// The [hashes](library::spectrum_hashes::hashes_of_run) of all the spectra in those files, or in
-    /// one run of a merged file, as little-endian numbers.
+    pub file: TempFile,
+    /// The [hashes](library::spectrum_hashes::hashes_of_run) of all the spectra in the files that were
+    /// converted into it, or in one run of a merged file, as little-endian numbers.
     pub marks: Option<TempFile>,
-    pub sender: Sender,
-    /// See [`dropped_commands`](super::dropped_commands).
-    pub is_by_dropped_command: bool,
-    /// See [`api::SEEN`].
-    pub seen: Option<String>,
-    pub seen_deposits: Option<u32>,
-    pub seen_kept: Option<u32>,
-    pub answer: Answer,
-    /// See [`revival_of`](crate::machine::LabMachine::revival_of).
-    pub revival: Option<(Digest, ShortDigest)>,
-    pub context: GivenContext,
     /// Its turn at one of the node's few parsers, while it has that.
     pub parser: Mutex<Option<OwnedSemaphorePermit>>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Conversion {
-    pub sources: Digest,
-    /// That of the client's readers.
-    pub revision: Revision,
-}
-
-impl DepositRequest {
-    pub fn to_judge(&self) -> machine::Upload {
-        let origin = self.conversion.map_or(Some(self.upload.digest), |_| self.converted_from);
-        let (answer, provenance) = (self.answer.clone(), self.provenance(None));
-        machine::Upload { answer, sender: self.sender, provenance, origin }
-    }
-
-    /// That of a new deposit of this upload.
-    pub fn provenance(&self, replaces: Option<ShortDigest>) -> Provenance {
-        let revision = self.conversion.map_or(Revision::CURRENT, |it| it.revision);
-        let origin = self.converted_from.as_ref();
-        Provenance {
-            converted: self
-                .conversion
-                .map(|_| Provenance::name_conversion(&self.upload.digest, origin)),
-            replaces,
-            ..Provenance::of(revision.min(Revision::CURRENT))
-        }
-    }
 }
 
 /// What the curator should know about a file: above all, the entries that are not in its deposit.
@@ -126,7 +82,7 @@ pub fn stage(
     readers: Readers,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid, readers)?;
-    let is_large = request.upload.file.written() >= LARGE_FILE_BYTES;
+    let is_large = request.file.written() >= LARGE_FILE_BYTES;
     let save = |entries: &mut dyn Iterator<Item = _>| {
         let mut count = 0;
         let all = std::iter::from_fn(|| match entries.next() {
@@ -170,7 +126,7 @@ impl Entries {
         skip_invalid: bool,
         readers: Readers,
     ) -> Result<Entries, DepositError> {
-        let file = &request.upload.file;
+        let file = &request.file;
         let source = file.read().map_err(library::Error::from)?;
         let reader = formats::read_library_as(readers, file.folder(), source, &request.name);
         let reader = reader.map_err(|error| match error {

@@ -1,99 +1,141 @@
-//! From an upload to its receipt.
-//!
-//! A replacement's record names the deposit that it replaces, and the machine withdraws that one.
+//! From an upload to its receipt. The machine decides, and this reads the file when it is told to.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use api::DepositReceipt;
-use library::{Damage, Digest};
+use library::SpectrumHashes;
 
+use super::comparing::Comparer;
 use super::context::CuratorApi;
 use super::error::DepositError;
-use super::given_context;
-use super::known_files::Staged;
+use super::known_files::{KnownFiles, Staged};
 use super::parse::{DepositRequest, ParseReport};
-use super::staging::{self, Staging};
-use crate::machine::{Request, Response, Submission};
-
-/// An upload is judged again after each earlier one of the same files for which it has waited.
-const MAX_JUDGEMENTS: usize = 3;
-
-/// In seconds since 1970.
-pub fn now() -> i64 {
-    UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64)
-}
+use super::{doubts, given_context};
+use crate::machine::{Finding, Receipt, UploadOutcome, UploadStep};
+use crate::storage::Storage;
 
 /// Says too whether this node had not known the deposit by its number.
 pub async fn save(
     api: &Arc<CuratorApi>,
     request: DepositRequest,
 ) -> Result<(DepositReceipt, bool), DepositError> {
-    let (driver, given) = (&api.driver, request.context.clone());
-    let (may_replace, revives) = (request.answer.replace.is_some(), request.revival.is_some());
-    let (Staged { digest, manifest, report }, known) = stage(api, request).await?;
-    let is_new = known != Some(digest);
-    let (spectra, provenance) = (manifest.spectra, manifest.provenance);
-    if may_replace && !is_new {
-        driver.request(Request::Keep(digest)).await?;
+    let request = Arc::new(request);
+    let comparer = Comparer::new(api.clone(), request.clone());
+    let (known, report, failure) = Default::default();
+    let mut reader = Reader { api: api.clone(), request, comparer, known, report, failure };
+    let (mut steps, outcome) = api.driver.upload(reader.request.upload.clone());
+    while let Some((step, finding)) = steps.recv().await {
+        let found = reader.take(step).await.map_err(|error| reader.failure = Some(error));
+        let _ = finding.send(found.unwrap_or(Finding::Failed));
     }
-    let described = driver.storage().describe(digest, manifest);
-    let submission =
-        Submission { context: Some(given.clone()), revives, ..Submission::of(described) };
-    let Response::Saved(deposit) = driver.request(Request::Deposit(submission)).await? else {
-        unreachable!("a deposit is answered with its number")
-    };
-    // This node may not have known of the record. Sent again, the file is compared with it.
-    let recorded = driver.query(|machine| Some(machine.record_of(&digest)?.reading.provenance));
-    if recorded.is_some_and(|recorded| recorded != provenance) {
-        return Err(library::Error::from(Damage::OtherReading).into());
+    match outcome.await? {
+        UploadOutcome::Saved(saved) => Ok((reader.receipt(&saved), saved.is_new)),
+        UploadOutcome::Asked(doubt) => Err(doubts::ask(doubt, reader.known.as_ref())),
+        UploadOutcome::Refused(objection) => Err(objection.into()),
+        UploadOutcome::Unread => Err(reader.failure.expect("a step has failed")),
     }
-    let replaced = driver.query(|machine| {
-        let old = machine.replaced_by_upload(digest, provenance)?;
-        Some((old.number, machine.is_withdrawn(&old.digest)))
-    });
-    let replaced = match replaced {
-        Some((old, false)) if may_replace => return Err(DepositError::OldOneKept(old)),
-        other => other.and_then(|(number, is_withdrawn)| is_withdrawn.then_some(number)),
-    };
-    tracing::info!(deposit, spectra, is_new, "saved a deposit");
-    let ParseReport { decoys, skipped, left_out, corrected_precursors, problems, mut warnings } =
-        report;
-    let (context, doubts) = driver.query(|machine| given_context::report(machine, digest, &given));
-    warnings.extend(doubts);
-    let (lab, digest) = (api.lab.clone(), library::hex(&digest));
-    let receipt = DepositReceipt {
-        lab,
-        deposit,
-        digest,
-        spectra,
-        decoys,
-        skipped,
-        left_out,
-        corrected_precursors,
-        problems,
-        warnings,
-        replaced,
-        context,
-    };
-    Ok((receipt, is_new))
 }
 
-/// With the digest of the recorded deposit that the files were, if any.
-async fn stage(
-    api: &Arc<CuratorApi>,
-    request: DepositRequest,
-) -> Result<(Staged, Option<Digest>), DepositError> {
-    let request = Arc::new(request);
-    let mut awaited = None;
-    for _ in 0..MAX_JUDGEMENTS {
-        let earlier = match staging::stage(api, &request, awaited).await? {
-            (Staging::Done(staged), known) => return Ok((staged, known)),
-            (Staging::After(earlier), _) => earlier,
-        };
-        request.parser.lock().take();
-        awaited = Some(earlier);
-        api.driver.request(Request::Discard(earlier)).await?;
-    }
-    Err(DepositError::AfterAnother)
+struct Reader {
+    api: Arc<CuratorApi>,
+    request: Arc<DepositRequest>,
+    comparer: Comparer,
+    /// The deposit that was last examined.
+    known: Option<KnownFiles>,
+    /// On the file that was last staged, unless a deposit has been examined since.
+    report: Option<ParseReport>,
+    failure: Option<DepositError>,
 }
+
+impl Reader {
+    async fn take(&mut self, step: UploadStep) -> Result<Finding, DepositError> {
+        let (digest, staging): (_, Box<Work<Staged>>) = match step {
+            UploadStep::Compare(all) => {
+                return self.comparer.compare(all).await.map(Finding::Compared);
+            }
+            UploadStep::Learn(digest) => {
+                // The refusal matters more than a file that cannot be read.
+                let _ = self.comparer.learn(digest).await;
+                return Ok(Finding::Learnt);
+            }
+            UploadStep::Examine(digest, record) => {
+                let examine =
+                    move |disk: &_, request: &_| KnownFiles::read(disk, request, digest, record);
+                let known = self.read(digest, Box::new(examine)).await?;
+                let finding = known.finding(self.api.driver.storage());
+                (self.known, self.report) = (Some(known), None);
+                return Ok(finding);
+            }
+            UploadStep::Stage { digest, replaces, waived } => {
+                let stage = move |disk: &Storage, request: &_| {
+                    let staged = Staged::anew(disk, request, digest, replaces)?;
+                    let none = SpectrumHashes::default();
+                    waived.iter().try_for_each(|it| disk.withdrawn_hashes.keep(it, &none))?;
+                    Ok(staged)
+                };
+                (digest, Box::new(stage))
+            }
+            UploadStep::Restore(record) => {
+                let known = self.known.take().expect("only what was examined is restored");
+                (
+                    record.digest,
+                    Box::new(move |disk, request| known.restore(disk, request, &record)),
+                )
+            }
+        };
+        let Staged { manifest, report } = self.read(digest, staging).await?;
+        self.report = Some(report);
+        Ok(Finding::Staged(self.api.driver.storage().describe(digest, manifest)))
+    }
+
+    /// Parses the upload, for the sake of the deposit with this digest.
+    async fn read<T: Send + 'static>(
+        &self,
+        digest: library::Digest,
+        work: Box<Work<T>>,
+    ) -> Result<T, DepositError> {
+        let (driver, request) = (&self.api.driver, self.request.clone());
+        let turn = self.api.parsers.clone().acquire_owned().await;
+        *request.parser.lock() = turn.ok();
+        let outcome = driver.storage().blocking(move |disk| work(disk, &request)).await;
+        self.request.parser.lock().take();
+        driver.note_file(digest);
+        outcome
+    }
+
+    fn receipt(self, saved: &Receipt) -> DepositReceipt {
+        let (upload, spectra) = (&self.request.upload, saved.reading.spectra());
+        tracing::info!(deposit = saved.number, spectra, is_new = saved.is_new, "saved a deposit");
+        let was_known = self.known.is_some() || !saved.is_new;
+        let report = self.report.or(self.known.map(KnownFiles::into_report)).unwrap_or_default();
+        let ParseReport { decoys, skipped, left_out, corrected_precursors, problems, mut warnings } =
+            report;
+        if upload.answer.replace.is_some() && saved.reading.provenance.replaces.is_none() {
+            let why = match was_known {
+                true => "these files are this deposit already, and are still read alike",
+                false => "no deposit was found that these files repeat",
+            };
+            warnings.push(format!(
+                "nothing was replaced, since {why}. To take another deposit back, run `spectramesh withdraw`"
+            ));
+        }
+        let (context, doubts) = given_context::report(saved.context.as_ref(), &upload.context);
+        warnings.extend(doubts);
+        DepositReceipt {
+            lab: self.api.lab.clone(),
+            deposit: saved.number,
+            digest: library::hex(&saved.digest),
+            spectra,
+            decoys,
+            skipped,
+            left_out,
+            corrected_precursors,
+            problems,
+            warnings,
+            replaced: saved.replaced,
+            context,
+        }
+    }
+}
+
+type Work<T> = dyn FnOnce(&Storage, &DepositRequest) -> Result<T, DepositError> + Send;

@@ -21,7 +21,7 @@ use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 const FIRST_WRITE_BYTES: u64 = 256 << 10;
 const MAX_WRITE_BYTES: u64 = 2 << 20;
 
-pub struct Upload {
+pub struct Received {
     pub digest: Digest,
     pub file: TempFile,
 }
@@ -83,7 +83,7 @@ pub async fn receive(
     storage: &Arc<Storage>,
     body: &mut Incoming,
     most: u64,
-) -> Result<Upload, Problem> {
+) -> Result<Received, Problem> {
     let create = storage.blocking(|disk| disk.library.temp_file());
     let mut file = storage.unless_hung(0, create).await?.map_err(DepositError::from)?;
     let mut hasher = Box::new(blake3::Hasher::new());
@@ -101,7 +101,7 @@ pub async fn receive(
         (file, hasher) =
             storage.unless_hung(length, write).await?.map_err(DepositError::Library)?;
         if is_last {
-            return Ok(Upload { digest: hasher.finalize().into(), file });
+            return Ok(Received { digest: hasher.finalize().into(), file });
         }
     }
 }

@@ -42,7 +42,10 @@ impl Effects {
         let compare =
             |peer: PeerId, own| peers[peer].compare(own, move |it| progress.link_version(peer, it));
         Some(match action {
-            Action::Reply(..) | Action::EnforcePolicy(_) | Action::Unstage(_) => {
+            Action::Reply(..)
+            | Action::ReadUpload(..)
+            | Action::EnforcePolicy(_)
+            | Action::Unstage(_) => {
                 unreachable!("these are done at once")
             }
             Action::ReportLoss => {

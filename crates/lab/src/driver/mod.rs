@@ -14,14 +14,14 @@ use net::DualClockInstant;
 use parking_lot::Mutex;
 use search::{EraId, Lease, Retirements};
 use spectra::HistoryHash;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::effects::losses_on_record;
 use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
 use crate::machine::{
-    Action, Boot, Event, Health, IndexContents, LabMachine, PeerId, Refusal, Request, RequestId,
-    Response, SearchStatus,
+    Action, Boot, Event, Finding, Health, IndexContents, LabMachine, PeerId, Refusal, Request,
+    RequestId, Response, SearchStatus, Upload, UploadOutcome, UploadStep,
 };
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
@@ -82,7 +82,12 @@ struct Locked {
     machine: LabMachine,
     last_request: u64,
     waiting: HashMap<RequestId, oneshot::Sender<Result<Response, Refusal>>>,
+    /// Whoever has the file of each upload.
+    readers: HashMap<RequestId, mpsc::UnboundedSender<StepToTake>>,
 }
+
+/// With the way back for its finding.
+pub type StepToTake = (UploadStep, oneshot::Sender<Finding>);
 
 pub struct Driver {
     locked: Mutex<Locked>,
@@ -128,7 +133,12 @@ impl Driver {
                 Retirements::default(),
             )),
             lease: watch::Sender::new(machine.lease()),
-            locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
+            locked: Mutex::new(Locked {
+                machine,
+                last_request: 0,
+                waiting: HashMap::new(),
+                readers: HashMap::new(),
+            }),
             effects: Effects { lab, storage, directory, peers },
             access,
             refreshing: tokio::sync::Mutex::default(),
@@ -174,15 +184,40 @@ impl Driver {
 
     /// The request runs to its end even if the caller stops waiting.
     pub async fn request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut locked = self.locked.lock();
-            locked.last_request += 1;
-            let id = RequestId(locked.last_request);
-            locked.waiting.insert(id, sender);
-            self.handle(&mut locked, Event::Request(id, request), None);
-        }
-        receiver.await.expect("the machine answers every request")
+        self.begin(request, None).await.expect("the machine answers every request")
+    }
+
+    /// Makes a [`Request::Upload`]. The caller takes the steps, which end when the outcome is there.
+    pub fn upload(
+        self: &Arc<Self>,
+        upload: Upload,
+    ) -> (
+        mpsc::UnboundedReceiver<StepToTake>,
+        impl Future<Output = Result<UploadOutcome, Refusal>> + use<>,
+    ) {
+        let (reader, steps) = mpsc::unbounded_channel();
+        let answer = self.begin(Request::Upload(Box::new(upload)), Some(reader));
+        let outcome = async {
+            match answer.await.expect("the machine answers every request")? {
+                Response::Uploaded(outcome) => Ok(*outcome),
+                _ => unreachable!("an upload is answered with its outcome"),
+            }
+        };
+        (steps, outcome)
+    }
+
+    fn begin(
+        self: &Arc<Self>,
+        request: Request,
+        reader: Option<mpsc::UnboundedSender<StepToTake>>,
+    ) -> oneshot::Receiver<Result<Response, Refusal>> {
+        let ((sender, receiver), mut locked) = (oneshot::channel(), self.locked.lock());
+        locked.last_request += 1;
+        let id = RequestId(locked.last_request);
+        locked.waiting.insert(id, sender);
+        locked.readers.extend(reader.map(|it| (id, it)));
+        self.handle(&mut locked, Event::Request(id, request), None);
+        receiver
     }
 
     pub fn begin_upload(self: &Arc<Self>) -> UploadUnderWay {
@@ -239,6 +274,15 @@ impl Driver {
             match action {
                 Action::Reply(id, outcome) => {
                     let _ = locked.waiting.remove(&id).expect("it is answered once").send(outcome);
+                    locked.readers.remove(&id);
+                }
+                Action::ReadUpload(id, step) => {
+                    let ((sender, finding), driver) = (oneshot::channel(), self.clone());
+                    let _ = locked.readers[&id].send((step, sender));
+                    tokio::spawn(async move {
+                        driver
+                            .send(Event::UploadRead(id, finding.await.unwrap_or(Finding::Failed)));
+                    });
                 }
                 Action::EnforcePolicy(decisions) => self.access.enforce(&decisions),
                 Action::Unstage(digest) => self.storage().library.unstage(&digest),

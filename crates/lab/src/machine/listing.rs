@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use directory::RecordedDeposit;
 use library::Digest;
-use spectra::shorten;
 
 use super::{LabMachine, ListedContext, ListedDeposit, Refusal};
 
@@ -72,18 +71,8 @@ impl LabMachine {
         ledger.withdrawn().iter().filter(has_no_row).copied().collect()
     }
 
-    /// See [`api::Removals::tag`].
     pub fn removals_tag(&self) -> String {
-        let (ledger, chains) = (self.services.inventory.ledger(), self.services.inventory.chains());
-        let retired = ledger.retired().iter().filter_map(|&it| Some(&ledger.record(it)?.digest));
-        let removed =
-            ledger.withdrawn().iter().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
-        let is_replaced = |old: &Digest| {
-            chains.replacements(*old).next().is_some() && !chains.is_closed(shorten(old))
-        };
-        // A client may choose digests that begin alike.
-        let words = removed.filter(|it| !is_replaced(it)).flat_map(|it| it.as_chunks().0);
-        format!("{:x}", words.fold(0, |sum, it| u128::from_le_bytes(*it).wrapping_add(sum)))
+        self.services.removals_tag()
     }
 
     /// See [`api::Removals::deposits`].

@@ -69,6 +69,7 @@ mod tip;
 mod turn;
 mod unnumbered;
 mod upkeep;
+mod upload_protocol;
 mod verdict;
 mod vouching;
 
@@ -105,9 +106,9 @@ pub use self::sync_message::SyncMessage;
 use self::tip::TipKeeper;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
+pub use self::upload_protocol::{Finding, Receipt, UploadOutcome, UploadStep};
 pub use self::verdict::{
-    Comparison, Doubt, Evidence, Link, Objection, Sender, Standing, Suspect, ToCompare, Upload,
-    Verdict, judge_upload,
+    Comparison, Doubt, Evidence, Objection, Seen, Sender, Standing, Suspect, ToCompare, Upload,
 };
 
 /// What a node finds when it starts.
@@ -206,6 +207,7 @@ impl LabMachine {
         match event {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
+            Event::UploadRead(id, finding) => requests.on_upload_read(id, finding),
             Event::SyncRequested => reconciler.request(),
             Event::Losses(losses) => {
                 if let Some(epoch) = inventory.ledger().contexts().leap_after(losses.setbacks()) {
@@ -430,17 +432,11 @@ impl LabMachine {
         all.map(|it| it.number).filter(|&number| number <= ledger.published()).max()
     }
 
-    /// What an upload [was judged against](Submission::judged_at), if it is judged now.
-    pub fn ledger_state(&self) -> LedgerState {
-        LedgerState::of(&self.services)
-    }
-
     pub fn refuse_replacing(&self) -> Result<(), Refusal> {
         self.services.refuse_replacing()
     }
 
-    /// What the file `new` must have in `replaces` to replace `old`. A deposit that is gone needs the
-    /// link of its [revival](Self::revival_of). The sender has seen this [count](Self::kept_so_far).
+    /// See [`Chains::link_to`](chains::Chains::link_to).
     pub fn link_to(
         &self,
         new: Digest,
@@ -448,24 +444,7 @@ impl LabMachine {
         revival: Option<ShortDigest>,
         seen_kept: Option<u32>,
     ) -> Result<ShortDigest, Refusal> {
-        let chains = self.services.inventory.chains();
-        let link = revival.unwrap_or_else(|| chains.open_link(old));
-        chains.refuse_kept(old, seen_kept)?;
-        chains.admit(new, link, revival.is_some()).map(|()| link)
-    }
-
-    /// For a file without a number, whose upload perhaps `revives` a run.
-    pub fn link_of(&self, new: Digest, of: Provenance, revives: bool) -> Link {
-        let (chains, Some(link)) = (self.services.inventory.chains(), of.replaces) else {
-            return Link::None;
-        };
-        let is_open = |old: &&RecordedDeposit| {
-            link == chains.open_link(old.digest) && chains.admit(new, link, revives).is_ok()
-        };
-        chains
-            .named_by(new, link)
-            .filter(is_open)
-            .map_or(Link::Closed, |it| Link::OpenTo(it.number))
+        self.services.inventory.chains().link_to(new, old, revival, seen_kept)
     }
 
     /// Whether it has this withdrawn digest or packed [`Mark`].
@@ -493,8 +472,7 @@ impl LabMachine {
     }
 
     pub fn has_lost_context(&self, digest: &Digest) -> bool {
-        let Services { inventory, mirror, .. } = &self.services;
-        mirror.has_read() && inventory.ledger().contexts().lacking().contains_key(digest)
+        self.services.has_lost_context(digest)
     }
 
     /// Whether only the ledgers have the withdrawals of files without a number.

@@ -15,6 +15,8 @@ use super::ledger::Fact;
 use super::refusal::Refusal;
 use super::submission::Submission;
 use super::sync_message::SyncMessage;
+use super::upload_protocol::{Finding, UploadOutcome, UploadStep};
+use super::verdict::Upload;
 
 /// The driver's name for a request. Each gets exactly one [`Action::Reply`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +30,8 @@ pub type PeerId = usize;
 pub enum Request {
     /// Would the node take a deposit now? It is asked before any of the file is read.
     Admit,
+    /// Decides on a file that has been received, and saves it. The next three are steps of that.
+    Upload(Box<Upload>),
     /// Confirms that no replacement which was sent before may withdraw this deposit.
     Keep(Digest),
     Deposit(Submission),
@@ -81,6 +85,7 @@ pub enum Response {
     Done,
     /// The deposit's number.
     Saved(u32),
+    Uploaded(Box<UploadOutcome>),
     /// The numbers that the files have got.
     Adopted(Vec<u32>),
     /// Whether the lab may hold a deposit that is in no list yet, and will be.
@@ -94,7 +99,7 @@ pub enum Response {
     Context(DepositContext),
 }
 
-/// Something that has happened. From `Read` on, each ends the [`Action`] that names it.
+/// Something that has happened. From `UploadRead` on, each ends the [`Action`] that names it.
 #[derive(Clone, Debug)]
 pub enum Event {
     /// The time that [`wake_at`](super::LabMachine::wake_at) gave has come.
@@ -147,6 +152,7 @@ pub enum Event {
     /// Records that have been given new names.
     Names(Vec<RecordedDeposit>),
 
+    UploadRead(RequestId, Finding),
     Read(Result<DepositPage, DirectoryError>),
     Changed(Result<(), DirectoryError>),
     /// Whether the directory keeps them.
@@ -203,6 +209,8 @@ pub enum Action {
     /// Tells the administrator that the directory has gone back. Nothing waits for it.
     ReportLoss,
 
+    /// Is for whoever made that [`Request::Upload`]. Ends in [`Event::UploadRead`].
+    ReadUpload(RequestId, UploadStep),
     /// A linearizable read of the lab's records. Ends in [`Event::Read`].
     ///
     /// If it `notes_start`, it first has the directory refuse what the node's former self may still

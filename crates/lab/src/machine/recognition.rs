@@ -9,6 +9,7 @@ use library::Digest;
 use spectra::shorten;
 
 use super::chains::{is_live, refuse_removed, successor};
+use super::services::Services;
 use super::{LabMachine, Refusal};
 
 pub struct Recognised {
@@ -34,10 +35,10 @@ pub struct Recognised {
     pub next: Digest,
 }
 
-impl LabMachine {
+impl Services {
     /// `bytes` is the digest of what was sent.
     pub fn recognise(&self, bytes: Digest, sources: Option<Digest>) -> Recognised {
-        let inventory = &self.services.inventory;
+        let inventory = &self.inventory;
         let ledger = inventory.ledger();
         let is_live = |digest: &Digest| refuse_removed(digest, ledger).is_ok();
         let latest = |first| self.readings_of(first).last();
@@ -56,13 +57,12 @@ impl LabMachine {
         };
         let next = own.map_or(sources.unwrap_or(bytes), |own| successor(&own));
         let digest = known.unwrap_or(next);
-        let record = self.record_of(&digest).cloned();
+        let record = ledger.record_of(&digest).cloned();
         Recognised {
             digest,
             bytes: shorten(&bytes),
             is_known: known.is_some(),
-            is_in_doubt: !inventory.holds(&digest)
-                && !self.services.reconciler.allows_copy(&digest, ledger),
+            is_in_doubt: !inventory.holds(&digest) && !self.reconciler.allows_copy(&digest, ledger),
             replaced: record
                 .as_ref()
                 .and_then(|it| inventory.chains().predecessor(it))
@@ -82,6 +82,31 @@ impl LabMachine {
             .take_while(|digest| self.knows(digest))
     }
 
+    /// See [`api::Removals::tag`].
+    pub fn removals_tag(&self) -> String {
+        let (ledger, chains) = (self.inventory.ledger(), self.inventory.chains());
+        let retired = ledger.retired().iter().filter_map(|&it| Some(&ledger.record(it)?.digest));
+        let removed =
+            ledger.withdrawn().iter().chain(retired.filter(|it| !ledger.is_withdrawn(it)));
+        let is_replaced = |old: &Digest| {
+            chains.replacements(*old).next().is_some() && !chains.is_closed(shorten(old))
+        };
+        // A client may choose digests that begin alike.
+        let words = removed.filter(|it| !is_replaced(it)).flat_map(|it| it.as_chunks().0);
+        format!("{:x}", words.fold(0, |sum, it| u128::from_le_bytes(*it).wrapping_add(sum)))
+    }
+
+    fn knows(&self, digest: &Digest) -> bool {
+        let (inventory, ledger) = (&self.inventory, self.inventory.ledger());
+        ledger.number_of(digest).is_some() || ledger.is_withdrawn(digest) || inventory.holds(digest)
+    }
+}
+
+impl LabMachine {
+    pub fn recognise(&self, bytes: Digest, sources: Option<Digest>) -> Recognised {
+        self.services.recognise(bytes, sources)
+    }
+
     /// Those that 0.2.0 or an earlier release made.
     pub fn live_records_without_entries(&self) -> Vec<RecordedDeposit> {
         let ledger = self.services.inventory.ledger();
@@ -92,10 +117,5 @@ impl LabMachine {
 
     pub fn withdrawn_files(&self) -> Vec<Digest> {
         self.services.inventory.ledger().withdrawn().iter().copied().collect()
-    }
-
-    fn knows(&self, digest: &Digest) -> bool {
-        let (inventory, ledger) = (&self.services.inventory, self.services.inventory.ledger());
-        ledger.number_of(digest).is_some() || ledger.is_withdrawn(digest) || inventory.holds(digest)
     }
 }

@@ -73,6 +73,10 @@ impl Services {
         }
     }
 
+    pub fn has_lost_context(&self, digest: &library::Digest) -> bool {
+        self.mirror.has_read() && self.inventory.ledger().contexts().lacking().contains_key(digest)
+    }
+
     pub fn standing(&self) -> LedgerTrust {
         let has_contexts =
             self.has_caught_up() && self.inventory.ledger().contexts().lacking().is_empty();

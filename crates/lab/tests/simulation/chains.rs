@@ -198,7 +198,8 @@ impl World {
         let submission =
             Submission { revives, ..Submission::of(files::describe_as(digest, provenance)) };
         let inherits = replaced.filter(|_| !revives);
-        self.submit(node, submission, inherits, move |world, outcome| match outcome {
+        let request = |it| Request::Deposit(Submission { context: Some(it), ..submission });
+        self.submit(node, (digest, inherits), request, move |world, outcome| match outcome {
             Ok(Response::Saved(number)) => {
                 world.count(if replaced.is_some() { "replacements" } else { "first readings" });
                 world.note_receipt(node, number, digest);

@@ -223,11 +223,11 @@ impl World {
     pub fn submit(
         &mut self,
         node: NodeId,
-        mut submission: Submission,
-        inherits: Option<Digest>,
+        (digest, inherits): (Digest, Option<Digest>),
+        request: impl FnOnce(GivenContext) -> Request,
         then: impl FnOnce(&mut World, Outcome) + 'static,
     ) {
-        let (lab, digest) = (self.nodes[node].lab, submission.deposit.digest);
+        let lab = self.nodes[node].lab;
         let is_given = self.contexts.is_planned && (inherits.is_none() || self.random.random());
         if let Some(old) = inherits.filter(|_| self.contexts.is_planned) {
             let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
@@ -236,11 +236,17 @@ impl World {
         }
         let begun = is_given.then(|| self.begin_change(node, digest));
         let context = begun.as_ref().map(|it| it.context.clone()).unwrap_or_default();
-        submission.context = Some(GivenContext { context, ..Default::default() });
-        self.request(node, Request::Deposit(submission), move |world, outcome| {
+        let request = request(GivenContext { context, ..Default::default() });
+        self.request(node, request, move |world, outcome| {
+            let is_saved = match &outcome {
+                Ok(Response::Uploaded(it)) => {
+                    matches!(&**it, UploadOutcome::Saved(it) if it.digest == digest)
+                }
+                outcome => outcome.is_ok(),
+            };
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
             let kept = machine.context_of(&digest).map(|it| it.context.clone());
-            match (begun, kept.filter(|_| outcome.is_ok())) {
+            match (begun, kept.filter(|_| is_saved)) {
                 (Some(begun), kept) => world.end_change(begun, kept.as_ref()),
                 (None, Some(_)) => world.count("contexts inherited"),
                 (None, None) => {}

@@ -7,7 +7,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
 use spectra::{LabId, Provenance};
-use spectramesh_lab::machine::{DepositName, Refusal, Request, Response, Submission};
+use spectramesh_lab::machine::*;
 
 use crate::checker::Promises;
 use crate::directory_host::member;
@@ -54,36 +54,29 @@ impl World {
 
     pub fn deposit_as(&mut self, node: NodeId, digest: Digest, provenance: Provenance) {
         trace!(self, "curator: deposits {} at node {node}", files::name(&digest));
-        let save = move |world: &mut World, judged_at, is_stored: bool| {
-            if is_stored {
-                let was_retired = world.directory.has_retired(world.nodes[node].lab, &digest);
-                let submission = Submission::of(files::describe_as(digest, provenance));
-                world.submit(
-                    node,
-                    Submission { judged_at: Some(judged_at), ..submission },
-                    None,
-                    move |world, outcome| {
-                        if let Ok(Response::Saved(number)) = outcome {
-                            let is_retired =
-                                world.directory.has_retired(world.nodes[node].lab, &digest);
-                            let is_futile = was_retired.is_some() && is_retired == was_retired;
-                            assert!(!is_futile, "a retired deposit gets a receipt");
-                            world.note_receipt(node, number, digest);
-                            world.note_reading(world.nodes[node].lab, (number, digest), provenance);
-                        }
-                    },
-                );
-            }
-        };
+        let lab = self.nodes[node].lab;
+        let sender = provenance.converted.map_or(Sender::Http, |_| Sender::Command);
+        let provenance = Provenance { replaces: None, ..provenance };
+        let upload = Upload { bytes: digest, provenance, sender, ..Upload::default() };
         self.request(node, Request::Admit, move |world, admitted| {
-            let machine = &world.nodes[node].running.as_ref().unwrap().machine;
-            let found = machine.recognise(digest, None);
-            if admitted.is_ok() && found.removal.is_none() && !found.is_in_doubt {
-                let judged_at = machine.ledger_state();
-                world.store_file(node, (digest, provenance), move |world, is_stored| {
-                    save(world, judged_at, is_stored)
-                });
+            if admitted.is_err() {
+                return;
             }
+            let was_retired = world.directory.has_retired(lab, &digest);
+            let request = |context| Request::Upload(Box::new(Upload { context, ..upload }));
+            world.submit(node, (digest, None), request, move |world, outcome| {
+                let Ok(Response::Uploaded(outcome)) = outcome else { return };
+                let UploadOutcome::Saved(Receipt { number, digest, reading, .. }) = *outcome else {
+                    return;
+                };
+                let is_retired = world.directory.has_retired(lab, &digest);
+                let is_futile = was_retired.is_some() && is_retired == was_retired;
+                assert!(!is_futile, "a retired deposit gets a receipt");
+                let is_own = sender == Sender::Http || reading.provenance == provenance;
+                assert!(is_own, "a reading gets the receipt of another");
+                world.note_receipt(node, number, digest);
+                world.note_reading(lab, (number, digest), reading.provenance);
+            });
         });
     }
 

@@ -22,6 +22,7 @@ impl World {
         match action {
             Action::Reply(request, outcome) => {
                 let then = running.waiting.remove(&request).expect("a request is answered once");
+                running.uploads.remove(&request);
                 self.after(ms(0), host, |world| then(world, outcome));
             }
             Action::EnforcePolicy(decisions) => {
@@ -29,6 +30,7 @@ impl World {
                 running.in_force = decisions;
                 self.update_uplink(id);
             }
+            Action::ReadUpload(request, step) => self.take_upload_step(id, request, step),
             Action::Unstage(_) | Action::ReportLoss => {}
             Action::Read { after, notes_start, reads_marks } => self.call_directory(
                 host,
@@ -72,7 +74,7 @@ impl World {
             Action::ReadNames { after } => self.read_names(id, after),
             Action::RecordContexts(era, all) => self.record_contexts(id, era, all),
             Action::Record(era, mut deposit, RecordTerms { basis, condition, context }) => {
-                let digest = deposit.digest;
+                let (digest, uploads) = (deposit.digest, self.uploads_of(id, &deposit.digest));
                 if let Some(context) = &context {
                     deposit.name = self.contexts.sealed(id, context);
                 }
@@ -88,7 +90,13 @@ impl World {
                             .state
                             .refuse_lost_number(spectra::LabId(lab as u32), &change)?;
                         world.log_in_tail(lab, era, &change);
-                        world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
+                        let is_new = !world.directory.present_history(lab).contains(&digest);
+                        let number = world.change_lab(lab, Some(era), change)?;
+                        if is_new {
+                            world.check_copies(lab, digest, &uploads);
+                        }
+                        world.after_change(id);
+                        Ok(number)
                     },
                     move |world, number| {
                         world.send(id, Event::Recorded { digest, context, era, number })

@@ -7,6 +7,7 @@
 mod chains;
 mod checker;
 mod contexts;
+mod copies;
 mod corrections;
 mod curators;
 mod directory_host;
@@ -33,6 +34,7 @@ mod tails;
 mod tips;
 mod two_histories;
 mod unlisted_node;
+mod uploads;
 mod witnesses;
 mod world;
 
@@ -202,6 +204,19 @@ fn they_do_so_too_if_runs_are_replaced() {
         "files discarded",
         "deposits kept",
         "replacements that came too late",
+    ] {
+        assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
+    }
+}
+
+#[test]
+fn no_scan_is_saved_again_unasked() {
+    let total = run_all(|seed| run_with(seed, World::plan_copies).tally);
+    for what in [
+        "files with scans",
+        "copies of live scans",
+        "copies of withdrawn scans",
+        "copies that replace",
     ] {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
     }

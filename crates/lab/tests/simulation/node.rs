@@ -11,6 +11,7 @@ use spectra::Provenance;
 use spectramesh_lab::machine::*;
 
 use crate::disk::{Disk, PolicyFile};
+use crate::uploads::ModelUpload;
 use crate::world::{Host, NodeId, World, ms, trace};
 
 /// In spectra. It takes seconds to rewrite.
@@ -30,6 +31,7 @@ pub struct Running {
     /// What the policy in `access` follows from.
     pub in_force: Decisions,
     pub waiting: BTreeMap<RequestId, Waiter>,
+    pub uploads: BTreeMap<RequestId, ModelUpload>,
     /// The files for which a curator has asked this run of the node for a number.
     pub requested: BTreeSet<library::Digest>,
     /// When each longer list of retirements came, by the node's clock.
@@ -151,6 +153,7 @@ impl World {
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
             in_force: decisions,
             waiting: BTreeMap::new(),
+            uploads: BTreeMap::new(),
             requested: node.disk.generated.iter().copied().collect(),
             retirements: Vec::new(),
             last_request: 0,
@@ -184,7 +187,14 @@ impl World {
         then: impl FnOnce(&mut World, Outcome) + 'static,
     ) {
         let Node { running: Some(running), disk, lab, .. } = &mut self.nodes[id] else { return };
+        running.last_request += 1;
+        let request_id = RequestId(running.last_request);
         match &request {
+            Request::Upload(upload) => {
+                let confirmed = self.promises[*lab].receipts.iter().map(|it| it.1).collect();
+                let (upload, lacked) = (*upload.clone(), BTreeSet::new());
+                running.uploads.insert(request_id, ModelUpload { upload, confirmed, lacked });
+            }
             Request::Deposit(it) => running.requested.extend([it.deposit.digest]),
             Request::Adopt => {
                 running.requested.extend(disk.files.keys());
@@ -192,8 +202,6 @@ impl World {
             }
             _ => {}
         }
-        running.last_request += 1;
-        let request_id = RequestId(running.last_request);
         running.waiting.insert(request_id, Box::new(then));
         self.send(id, Event::Request(request_id, request));
     }

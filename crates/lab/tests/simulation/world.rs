@@ -65,6 +65,7 @@ pub struct World {
     pub witnesses: crate::witnesses::Witnesses,
     pub readings: ReadingModel,
     pub chains: ChainModel,
+    pub copies: crate::copies::CopyModel,
     pub answers: Vec<(Sent, Answer)>,
     /// Until when what one host sends another is lost.
     pub cuts: BTreeMap<(Host, Host), Instant>,
@@ -112,6 +113,7 @@ impl World {
             witnesses: Default::default(),
             readings: ReadingModel::default(),
             chains: ChainModel::default(),
+            copies: Default::default(),
             answers: Vec::new(),
             nodes,
             labs,

@@ -58,20 +58,20 @@ impl HashIndex {
         self.lacking.load(Relaxed)
     }
 
-    /// Those of the `deposits` that a file with these `own` hashes resembles. `of_run` are
+    /// Those of the `deposits` that a file with these `own` hashes resembles, which are
+    /// [sorted](SpectrumHashes::sorted). `of_run` are
     /// [the hashes of its run](super::hashes_of_run), and `read` gives a deposit's
     /// [sample](SpectrumHashes::into_sample).
     pub fn compare(
         &self,
         deposits: &[ReadingKey],
         read: impl Fn(&Digest) -> Result<SpectrumHashes, Error> + Sync,
-        own: &mut SpectrumHashes,
+        own: &SpectrumHashes,
         of_run: &[u64],
     ) -> Result<BTreeMap<Digest, Likeness>, Error> {
         if deposits.is_empty() {
             return Ok(BTreeMap::new());
         }
-        own.sort();
         let mut sought = Vec::from_iter(own.0.iter().flatten().chain(of_run).copied());
         sought.sort_unstable();
         sought.dedup();

@@ -52,19 +52,20 @@ impl SpectrumHashes {
     }
 
     /// The part that stands for a deposit.
-    pub fn into_sample(mut self) -> SpectrumHashes {
-        self.sort();
-        for kind in &mut self.0[COARSE..] {
+    pub fn into_sample(self) -> SpectrumHashes {
+        let mut all = self.sorted();
+        for kind in &mut all.0[COARSE..] {
             kind.truncate(LEAST_SAMPLED.max(kind.len() / ONE_SAMPLED_IN));
         }
-        self
+        all
     }
 
-    fn sort(&mut self) {
+    pub fn sorted(mut self) -> SpectrumHashes {
         for kind in &mut self.0 {
             kind.sort_unstable();
             kind.dedup();
         }
+        self
     }
 
     /// With a checksum that ties them to the deposit.

@@ -60,7 +60,7 @@ impl Lab {
         };
         let keys = Vec::from_iter(places.keys().map(|it| (*it, None)));
         let run = Vec::from_iter(run.iter().flat_map(|it| hashes_of_run(&it.spectrum)));
-        let found = index.compare(&keys, read, &mut hashes(file), &run).unwrap();
+        let found = index.compare(&keys, read, &hashes(file).sorted(), &run).unwrap();
         let found = BTreeMap::from_iter(found.iter().map(|(it, like)| (places[it], *like)));
         found.into_iter().collect()
     }

@@ -269,6 +269,20 @@ impl<'a> Chains<'a> {
         self.links_to(old).last().expect("there is a first link")
     }
 
+    /// What the file `new` must have in `replaces` to replace `old`. A deposit that is gone needs the
+    /// link of its `revival`. The sender has seen this [count](Self::times_kept).
+    pub fn link_to(
+        self,
+        new: Digest,
+        old: Digest,
+        revival: Option<ShortDigest>,
+        seen_kept: Option<u32>,
+    ) -> Result<ShortDigest, Refusal> {
+        let link = revival.unwrap_or_else(|| self.open_link(old));
+        self.refuse_kept(old, seen_kept)?;
+        self.admit(new, link, revival.is_some()).map(|()| link)
+    }
+
     /// Whether the file `new` may get a number with this link. Only one that `revives` may name a
     /// deposit that is withdrawn or retired.
     pub fn admit(self, new: Digest, link: ShortDigest, revives: bool) -> Result<(), Refusal> {

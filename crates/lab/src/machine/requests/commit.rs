@@ -29,7 +29,7 @@ use crate::machine::protocol::{Action, ContextOf, PeerId, RecordTerms};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
-use crate::machine::submission::Submission;
+use crate::machine::submission::{LedgerState, Submission};
 use crate::machine::turn::Turn;
 
 /// How long a deposit waits for the node to check its records, after the directory has restarted.
@@ -86,6 +86,8 @@ pub struct Commit {
     /// The one that was sent with the record.
     carried: Option<VersionedContext>,
     context: ContextStage,
+    /// A read of the directory that may outdate the judgement.
+    read: Option<(Ticket, Instant)>,
     /// Without a curator to tell, the commit ends at step 3.
     wants_receipt: bool,
 }
@@ -98,9 +100,15 @@ impl Commit {
             other_reading: OtherReading::NoneMet,
             asked: None,
             carried: None,
+            read: None,
             context: if wants_receipt { ContextStage::AwaitingNumber } else { ContextStage::Done },
             wants_receipt,
         }
+    }
+
+    /// It is not recorded before this read has ended, or if the ledger has changed by then.
+    pub fn after_read(self, read: Option<(Ticket, Instant)>) -> Commit {
+        Commit { read, ..self }
     }
 
     pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<Provenance>) {
@@ -193,6 +201,15 @@ impl Commit {
             services.mirror.has_read() && services.peers.have_given_contexts(ticket) == Some(true)
         });
         let Some(era) = services.reconciler.era().filter(|_| has_contexts) else { return Ok(None) };
+        if let Some((ticket, deadline)) = self.read {
+            let Some(read) = services.reconciler.outcome(ticket, deadline, turn) else {
+                return Ok(None);
+            };
+            read.map_err(Refusal::NotChecked)?;
+            if self.submission.judged_at.is_some_and(|it| it != LedgerState::of(services)) {
+                return Err(Refusal::Outdated);
+            }
+        }
         self.check_chain(services, turn)?;
         let (deposit, condition) =
             (self.submission.deposit.clone(), self.submission.condition(services)?);

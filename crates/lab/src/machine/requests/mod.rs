@@ -14,6 +14,7 @@ pub mod policy_change;
 mod record_terms;
 mod removal;
 mod settlement;
+mod upload;
 
 use self::admission::Admission;
 use self::adoption::Adoption;
@@ -25,13 +26,16 @@ use self::discarding::Discarding;
 use self::policy_change::{PolicyCatchUp, PolicyChange, PolicyRecording};
 use self::removal::{Removal, Removed};
 use self::settlement::Settling;
+use self::upload::Uploading;
 use super::protocol::{Action, Request, RequestId, Response};
 use super::services::Services;
 use super::turn::Turn;
+use super::upload_protocol::Finding;
 
 enum Progress {
     Admission(Admission),
     Adoption(Adoption),
+    Upload(Box<Uploading>),
     Commit(Box<Commit>),
     Discarding(Discarding),
     CatchUp(CatchUp),
@@ -58,6 +62,9 @@ impl Requests {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::Adopt => Progress::Adoption(Adoption::Admitting(Admission::begin(turn))),
+            Request::Upload(upload) => {
+                Progress::Upload(Box::new(Uploading::begin(id, *upload, services, turn)))
+            }
             Request::Keep(digest) => {
                 Progress::Removal(Removal::begin(Removed::Replacements(digest), services, turn))
             }
@@ -100,18 +107,39 @@ impl Requests {
 
     pub fn commits(&mut self) -> impl Iterator<Item = &mut Commit> {
         self.0.iter_mut().filter_map(|(_, progress)| match progress {
+            Progress::Upload(upload) => upload.commit(),
             Progress::Commit(commit) => Some(&mut **commit),
             _ => None,
         })
     }
 
+    fn uploads(&mut self) -> impl Iterator<Item = (RequestId, &mut Uploading)> {
+        self.0.iter_mut().filter_map(|(id, progress)| match progress {
+            Progress::Upload(upload) => Some((*id, &mut **upload)),
+            _ => None,
+        })
+    }
+
+    pub fn on_upload_read(&mut self, id: RequestId, finding: Finding) {
+        let (_, upload) = self.uploads().find(|it| it.0 == id).expect("it waits for its step");
+        upload.finding = Some(finding);
+    }
+
     /// The node takes new deposits only once it `is_open`.
     pub fn step(&mut self, is_open: bool, services: &mut Services, turn: &mut Turn) {
+        let mut turns = self.uploads().filter(|it| it.1.holds_turn()).count();
+        let turns_before = turns;
         self.0.retain_mut(|(id, progress)| {
             let done = |outcome: Result<(), _>| outcome.map(|()| Response::Done);
             let outcome = match progress {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
                 Progress::Adoption(adoption) => adoption.step(is_open, services, turn),
+                Progress::Upload(upload) => {
+                    turns -= usize::from(upload.holds_turn());
+                    let outcome = upload.step(turns == 0, services, turn);
+                    turns += usize::from(upload.holds_turn());
+                    outcome.map(|it| it.map(|it| Response::Uploaded(Box::new(it))))
+                }
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))
                 }
@@ -133,5 +161,9 @@ impl Requests {
             };
             outcome.map(|outcome| turn.act(Action::Reply(*id, outcome))).is_none()
         });
+        // An earlier upload may be waiting for the turn that a later one has just given up.
+        if turns == 0 && turns_before > 0 {
+            turn.wake_at = Some(turn.now.monotonic);
+        }
     }
 }

@@ -12,7 +12,7 @@ use library::{Digest, Likeness};
 use spectra::Provenance;
 
 use super::{Doubt, Objection, Sender, Upload, Verdict};
-use crate::machine::chains::is_live;
+use crate::machine::chains::{is_live, successor};
 use crate::machine::inventory::Inventory;
 use crate::machine::refusal::Refusal;
 
@@ -25,6 +25,13 @@ pub struct ToCompare {
     /// Files in the log, with their provenance if they have a record.
     pub held: Vec<(Digest, Option<Provenance>)>,
     pub withdrawn: Vec<Digest>,
+}
+
+impl ToCompare {
+    pub fn without_unnumbered(mut self) -> ToCompare {
+        self.held.retain(|(_, recorded)| recorded.is_some());
+        self
+    }
 }
 
 /// What the spectrum hashes show.
@@ -77,7 +84,7 @@ pub fn to_compare(sender: Sender, inventory: &Inventory) -> Result<ToCompare, Re
     Ok(ToCompare { held, withdrawn })
 }
 
-/// The upload would get this `digest`. `reread` is the deposit that the very same files have been.
+/// The upload would get this `digest`. `reread` is the deposit that it is known to replace.
 pub fn judge_copies(
     upload: &Upload,
     (digest, reread): (Digest, Option<Digest>),
@@ -100,8 +107,10 @@ pub fn judge_copies(
         (reread, _) => reread,
     };
     let chain = replaced.map(|it| judge.first_reading(it));
-    let is_reread_live =
-        reread.and_then(|it| judge.record(&it)).is_some_and(|it| is_live(it, inventory.ledger()));
+    let is_reread_live = reread
+        .filter(|it| successor(it) == digest)
+        .and_then(|it| judge.record(&it))
+        .is_some_and(|it| is_live(it, inventory.ledger()));
     same.retain(|it| match it.standing {
         _ if Some(it.digest) == replaced => false,
         // The same files stood beside those before.

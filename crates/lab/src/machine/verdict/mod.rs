@@ -9,29 +9,50 @@ mod copies;
 mod tests;
 
 use api::{Answer, Replace};
+use directory::{NewDeposit, RecordedDeposit};
 use library::Digest;
-use spectra::Provenance;
+use spectra::{Provenance, ShortDigest};
 
 pub use self::copies::{Comparison, Standing, Suspect, ToCompare, judge_copies, to_compare};
-use super::LabMachine;
+use super::inventory::Inventory;
 use super::recognition::Recognised;
 use super::refusal::Refusal;
+use super::submission::GivenContext;
 
 /// What is known of an upload before it is read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Upload {
-    pub answer: Answer,
-    pub sender: Sender,
+    /// The digest of what was sent.
+    pub bytes: Digest,
+    /// That of the curator's files, if a client has converted them.
+    pub sources: Option<Digest>,
+    /// That of the run's or library's own file, if it is known.
+    pub origin: Option<Digest>,
     /// That of a new deposit of it.
     pub provenance: Provenance,
-    /// The digest of the run's or library's own file, if that is known.
-    pub origin: Option<Digest>,
+    pub answer: Answer,
+    pub sender: Sender,
+    /// Its sender is of a release that may change nothing else.
+    pub may_only_restore: bool,
+    pub seen: Seen,
+    /// See [`revival_of`](crate::machine::LabMachine::revival_of).
+    pub revival: Option<(Digest, ShortDigest)>,
+    pub context: GivenContext,
+}
+
+/// What an upload's sender had seen of the lab's [`api::Removals`], as far as it says.
+#[derive(Clone, Debug, Default)]
+pub struct Seen {
+    pub tag: Option<String>,
+    pub deposits: Option<u32>,
+    pub kept: Option<u32>,
 }
 
 /// It says how readily the upload gets a question.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Sender {
     /// It may double a live scan.
+    #[default]
     Http,
     /// The `deposit` command, or a client that converts or replaces as that does.
     Command,
@@ -66,7 +87,7 @@ pub enum Verdict {
     Same,
     /// The upload takes the place of the deposit's missing file.
     Restores,
-    /// It becomes a new deposit if its scans allow that, perhaps in place of this
+    /// It becomes a new deposit if [its scans](judge_copies) allow that, perhaps in place of this
     /// earlier reading of the same files.
     Compare(Option<Digest>),
     /// With the deposits that no later upload is asked about.
@@ -81,7 +102,7 @@ pub enum Verdict {
 }
 
 /// What only the curator can decide.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Doubt {
     OtherFlags,
     LostAndReadOtherwise,
@@ -94,7 +115,7 @@ pub enum Doubt {
     },
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Objection {
     Refusal(Refusal),
     /// These very files are that deposit, or one without a number if it is 0.
@@ -110,9 +131,27 @@ pub enum Objection {
     AfterAnother,
     /// That deposit may be a later reading than the upload.
     Overtaken(u32),
+    MayBeWithdrawn,
+    /// It is saved, but that deposit was kept meanwhile.
+    OldOneKept(u32),
+    MayOnlyRestore,
 }
 
 pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> Verdict {
+    let verdict = judge_files(upload, found, evidence);
+    // A repeat of a restoration finds the deposit there.
+    let is_about_a_loss = matches!(
+        verdict,
+        Verdict::Restores | Verdict::Same | Verdict::Ask(Doubt::LostAndReadOtherwise)
+    );
+    let restores = is_about_a_loss && found.record.is_some() && upload.answer.replace.is_none();
+    match upload.may_only_restore && !restores {
+        true => Verdict::Refuse(Objection::MayOnlyRestore),
+        false => verdict,
+    }
+}
+
+fn judge_files(upload: &Upload, found: &Recognised, evidence: Evidence) -> Verdict {
     let Upload { answer, provenance, .. } = upload;
     let named = match answer.replace {
         Some(Replace::Deposit(number)) => Some(number),
@@ -176,18 +215,14 @@ pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> 
     }
 }
 
-impl LabMachine {
-    pub fn to_compare(&self, sender: Sender) -> Result<ToCompare, Refusal> {
-        to_compare(sender, &self.services.inventory)
-    }
-
-    /// Judges an upload by what its scans have been compared with.
-    pub fn judge_copies(
-        &self,
-        upload: &Upload,
-        digests: (Digest, Option<Digest>),
-        comparison: &Comparison,
-    ) -> Verdict {
-        judge_copies(upload, digests, comparison, &self.services.inventory)
-    }
+/// What the `held` file would replace if it got a number now. Its upload perhaps `revives` a run.
+pub fn link_of(held: &NewDeposit, revives: bool, inventory: &Inventory) -> Link {
+    let (chains, Some(link)) = (inventory.chains(), held.reading.provenance.replaces) else {
+        return Link::None;
+    };
+    let is_open = |old: &&RecordedDeposit| {
+        link == chains.open_link(old.digest) && chains.admit(held.digest, link, revives).is_ok()
+    };
+    let old = chains.named_by(held.digest, link).filter(is_open);
+    old.map_or(Link::Closed, |it| Link::OpenTo(it.number))
 }

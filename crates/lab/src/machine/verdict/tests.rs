@@ -12,7 +12,7 @@ fn record(number: u32) -> RecordedDeposit {
 
 fn upload(replace: Option<Replace>) -> Upload {
     let answer = Answer { replace, ..Answer::default() };
-    Upload { answer, sender: Sender::Command, provenance: CONVERTED, origin: None }
+    Upload { answer, sender: Sender::Command, provenance: CONVERTED, ..Upload::default() }
 }
 
 fn verdict(replace: Option<Replace>, found: &Recognised, has_same_entries: bool) -> Verdict {

@@ -1,0 +1,379 @@
+//! An upload, from the moment that its bytes are on the disk until it has a receipt or a refusal.
+//!
+//! 1. The ledger tells which deposit its files have been, if any. That one is *examined*.
+//! 2. If they would get a number, their scans are *compared* with the lab's.
+//! 3. They are *staged* in the log, and [committed](super::commit) on the condition that the lab has
+//!    changed in no way that matters. Otherwise all this is repeated.
+//!
+//! [`verdict`](crate::machine::verdict) has the rules. Whoever has the file reads it when an
+//! [`UploadStep`] says so, and decides nothing.
+
+use std::time::{Duration, Instant};
+
+use directory::NewDeposit;
+use library::Digest;
+
+use super::commit::Commit;
+use super::confirmation::DIRECTORY_TIMEOUT;
+use super::discarding::Discarding;
+use super::removal::{Removal, Removed};
+use crate::machine::protocol::{Action, RequestId};
+use crate::machine::recognition::Recognised;
+use crate::machine::refusal::Refusal;
+use crate::machine::rounds::Ticket;
+use crate::machine::services::Services;
+use crate::machine::submission::{LedgerState, Submission};
+use crate::machine::turn::Turn;
+use crate::machine::upload_protocol::{Finding, Receipt, UploadOutcome, UploadStep};
+use crate::machine::verdict::{
+    Evidence, Link, Objection, Sender, Upload, Verdict, judge_copies, judge_upload, link_of,
+    to_compare,
+};
+
+/// For so long an upload is judged again and again. A client waits 15 s for a word.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// For so long it waits for a node that has just started to read its deposits' names.
+const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
+/// From level 17, a turn only spares the loser of a race from staging its file.
+const WAIT_FOR_TURN: Duration = Duration::from_secs(2);
+
+enum Stage {
+    Recognising(Instant),
+    Examining(Recognised),
+    Learning(Recognised),
+    Comparing(Box<Judgement>),
+    Staging(Option<LedgerState>),
+    Discarding(Discarding),
+    Keeping(Removal, Submission),
+    Committing(Box<Commit>, NewDeposit),
+}
+
+struct Judgement {
+    found: Recognised,
+    /// The deposit that the upload replaces, as far as that is known before the comparison.
+    reread: Option<Digest>,
+    /// Its file, if that is in the log already.
+    held: Option<NewDeposit>,
+    judged_at: LedgerState,
+}
+
+enum Next {
+    Go(Stage),
+    Wait(Stage),
+    End(UploadOutcome),
+}
+
+pub struct Uploading {
+    id: RequestId,
+    upload: Upload,
+    /// Only a step takes it away.
+    stage: Option<Stage>,
+    pub finding: Option<Finding>,
+    /// Of the directory. Another node may have recorded a plain upload, which outdates no commit.
+    read: Option<(Ticket, Instant)>,
+    /// The file that it has staged, and the earlier upload for whose end it has waited.
+    staged: Option<NewDeposit>,
+    awaited: Option<Digest>,
+    /// The recorded deposit that the files were.
+    known: Option<Digest>,
+    /// When it stops being judged anew.
+    deadline: Option<Instant>,
+}
+
+impl Uploading {
+    pub fn begin(id: RequestId, upload: Upload, services: &mut Services, turn: &Turn) -> Uploading {
+        let may_lag = services.peers.count() > 0
+            && (upload.sender != Sender::Http || !services.has_commits());
+        let read = may_lag.then(|| (services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT)));
+        let stage = Some(Stage::Recognising(turn.now.monotonic));
+        let (finding, staged, awaited, known, deadline) = Default::default();
+        Uploading { id, upload, stage, finding, read, staged, awaited, known, deadline }
+    }
+
+    pub fn commit(&mut self) -> Option<&mut Commit> {
+        match &mut self.stage {
+            Some(Stage::Committing(commit, _)) => Some(commit),
+            _ => None,
+        }
+    }
+
+    /// Commands take turns until their files are in the log, where the next one finds them.
+    pub fn holds_turn(&self) -> bool {
+        use Stage::{Comparing, Examining, Staging};
+        self.upload.sender != Sender::Http
+            && matches!(self.stage, Some(Examining(_) | Comparing(_) | Staging(_)))
+    }
+
+    pub fn step(
+        &mut self,
+        is_turn_free: bool,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<UploadOutcome, Refusal>> {
+        loop {
+            let stage = self.stage.take().expect("an upload that has ended takes no step");
+            let outcome = match self.advance(stage, is_turn_free, services, turn) {
+                Ok(Next::Go(stage)) => {
+                    self.stage = Some(stage);
+                    continue;
+                }
+                Ok(Next::Wait(stage)) => {
+                    self.stage = Some(stage);
+                    return None;
+                }
+                Ok(Next::End(outcome)) => Ok(outcome),
+                Err(refusal) => Err(refusal),
+            };
+            // It has lost a race, so no record of it is on its way.
+            if let (Some(own), Ok(UploadOutcome::Asked(..))) = (&self.staged, &outcome) {
+                services.inventory.unnumbered.give_up(own.digest, turn);
+            }
+            return Some(outcome);
+        }
+    }
+
+    fn advance(
+        &mut self,
+        stage: Stage,
+        is_turn_free: bool,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Next, Refusal> {
+        match (stage, self.finding.take()) {
+            (_, Some(Finding::Failed)) => Ok(Next::End(UploadOutcome::Unread)),
+            (Stage::Recognising(since), None) => {
+                let may_go = is_turn_free
+                    || self.upload.sender == Sender::Http
+                    || services.has_commits() && turn.has_reached(since + WAIT_FOR_TURN);
+                match may_go {
+                    true => self.recognise(since, services, turn),
+                    false => Ok(Next::Wait(Stage::Recognising(since))),
+                }
+            }
+            (Stage::Examining(found), Some(Finding::Examined(evidence, held))) => {
+                self.judge(found, evidence, held, services, turn)
+            }
+            (Stage::Learning(found), Some(Finding::Learnt)) => {
+                self.judge(found, Evidence::default(), None, services, turn)
+            }
+            (Stage::Comparing(judgement), Some(Finding::Compared(comparison))) => {
+                let Judgement { found, reread, held, .. } = &*judgement;
+                let digest = held.as_ref().map_or(found.next, |it| it.digest);
+                let inventory = &services.inventory;
+                // The same files were sent twice at once, and the other upload has got a number.
+                if inventory.ledger().number_of(&digest).is_some() {
+                    return self.judge_again(turn);
+                }
+                let verdict = judge_copies(&self.upload, (digest, *reread), &comparison, inventory);
+                self.save(verdict, *judgement, services, turn)
+            }
+            (Stage::Staging(judged_at), Some(Finding::Staged(deposit))) => {
+                self.staged = judged_at.map(|_| deposit.clone());
+                Ok(self.submit(deposit, judged_at, services, turn))
+            }
+            (Stage::Discarding(mut discarding), None) => match discarding.step(services, turn) {
+                Some(outcome) => outcome.and_then(|()| self.judge_again(turn)),
+                None => Ok(Next::Wait(Stage::Discarding(discarding))),
+            },
+            (Stage::Keeping(mut keeping, submission), None) => match keeping.step(services, turn) {
+                Some(outcome) => outcome.map(|()| self.begin_commit(submission)),
+                None => Ok(Next::Wait(Stage::Keeping(keeping, submission))),
+            },
+            (Stage::Committing(mut commit, deposit), None) => match commit.step(services, turn) {
+                Some(Ok(number)) => self.end(number, &deposit, services).map(Next::End),
+                Some(Err(Refusal::Outdated)) => self.judge_again(turn),
+                Some(Err(refusal)) => Err(refusal),
+                None => Ok(Next::Wait(Stage::Committing(commit, deposit))),
+            },
+            (stage, None) => Ok(Next::Wait(stage)),
+            (_, Some(_)) => unreachable!("each step ends in its own finding"),
+        }
+    }
+
+    fn ask(&self, step: UploadStep, stage: Stage, turn: &mut Turn) -> Result<Next, Refusal> {
+        turn.act(Action::ReadUpload(self.id, step));
+        Ok(Next::Wait(stage))
+    }
+
+    fn judge_again(&mut self, turn: &mut Turn) -> Result<Next, Refusal> {
+        let deadline = *self.deadline.get_or_insert(turn.after(PATIENCE));
+        match turn.now.monotonic < deadline {
+            true => Ok(Next::Go(Stage::Recognising(turn.now.monotonic))),
+            false => Err(Refusal::Outdated),
+        }
+    }
+
+    fn recognise(
+        &mut self,
+        since: Instant,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Next, Refusal> {
+        let mut found = services.recognise(self.upload.bytes, self.upload.sources);
+        let before = std::mem::replace(&mut self.known, found.record.as_ref().map(|it| it.digest));
+        let numbers = self.upload.seen.deposits.zip(found.record.as_ref().map(|it| it.number));
+        let has_just_come = self.deadline.is_some() && self.known != before;
+        found.is_unseen = self.known != self.awaited
+            && (has_just_come || numbers.is_some_and(|(seen, own)| seen < own));
+        let (digest, record) = (found.digest, found.record.clone());
+        let is_held = services.inventory.holds(&digest);
+        // The name of an old deposit carries the digest of its entries.
+        let needs_name = record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
+        match self.staged.clone().filter(|it| it.digest == digest && record.is_none() && is_held) {
+            _ if found.removal == Some(Refusal::Withdrawn) => {
+                self.ask(UploadStep::Learn(digest), Stage::Learning(found), turn)
+            }
+            _ if found.removal.is_some() || !found.is_known => {
+                self.judge(found, Evidence::default(), None, services, turn)
+            }
+            Some(own) => {
+                let same = Evidence { is_held, has_same_entries: true, ..Evidence::default() };
+                self.judge(found, same, Some(own), services, turn)
+            }
+            None if needs_name && !is_held && !services.mirror.has_read() => {
+                match turn.has_reached(since + WAIT_FOR_NAMES) {
+                    true => Err(Refusal::Unnamed),
+                    false => Ok(Next::Wait(Stage::Recognising(since))),
+                }
+            }
+            None => self.ask(UploadStep::Examine(digest, record), Stage::Examining(found), turn),
+        }
+    }
+
+    /// `held` is the file of the deposit that was `found`, if the log has that.
+    fn judge(
+        &mut self,
+        found: Recognised,
+        evidence: Evidence,
+        held: Option<NewDeposit>,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Next, Refusal> {
+        let (inventory, revives) = (&services.inventory, self.upload.revival.is_some());
+        let link = held.as_ref().map_or(Link::None, |it| link_of(it, revives, inventory));
+        let verdict = judge_upload(&self.upload, &found, Evidence { link, ..evidence });
+        let (reread, held) = match (verdict, found.record.clone(), held) {
+            (Verdict::Compare(reread), ..) => (reread, None),
+            // It has no number, so a copy may have got one since it was staged.
+            (Verdict::Same, None, held) => match link {
+                Link::OpenTo(old) => (inventory.ledger().record(old).map(|it| it.digest), held),
+                _ => (None, held),
+            },
+            (Verdict::Same, _, Some(held)) => return Ok(self.submit(held, None, services, turn)),
+            (Verdict::Restores, Some(record), _) => {
+                return self.ask(UploadStep::Restore(record), Stage::Staging(None), turn);
+            }
+            (verdict, ..) => return Ok(self.decline(verdict, found, turn)),
+        };
+        let (all, judged_at) =
+            (to_compare(self.upload.sender, inventory)?, LedgerState::of(services));
+        // A read that has ended is part of this judgement.
+        self.read.take_if(|it| services.reconciler.outcome(it.0, it.1, turn) == Some(Ok(())));
+        // Two files that have both been staged must not wait for each other.
+        let all = match self.staged.is_some() && services.has_commits() {
+            true => all.without_unnumbered(),
+            false => all,
+        };
+        let judgement = Box::new(Judgement { found, reread, held, judged_at });
+        self.ask(UploadStep::Compare(all), Stage::Comparing(judgement), turn)
+    }
+
+    fn save(
+        &mut self,
+        verdict: Verdict,
+        Judgement { found, reread, held, judged_at }: Judgement,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Next, Refusal> {
+        let Verdict::Saves { replaced, waived } = verdict else {
+            return Ok(self.decline(verdict, found, turn));
+        };
+        let Upload { revival, seen, .. } = &self.upload;
+        let revival = revival.filter(|it| Some(it.0) == replaced).map(|it| it.1);
+        // A command that is still retrying must overrule no removal that has come since it began.
+        if revival.is_some() && seen.tag.as_ref().is_some_and(|it| *it != services.removals_tag()) {
+            return Ok(Next::End(UploadOutcome::Refused(Objection::MayBeWithdrawn)));
+        }
+        match held {
+            Some(_) if replaced != reread => Ok(self.decline(Verdict::DiscardFirst, found, turn)),
+            Some(held) if !services.inventory.holds(&held.digest) => self.judge_again(turn),
+            Some(held) => Ok(self.submit(held, Some(judged_at), services, turn)),
+            None => {
+                let chains = services.inventory.chains();
+                let link = |old| chains.link_to(found.next, old, revival, seen.kept);
+                let replaces = replaced.map(link).transpose()?;
+                let step = UploadStep::Stage { digest: found.next, replaces, waived };
+                self.ask(step, Stage::Staging(Some(judged_at)), turn)
+            }
+        }
+    }
+
+    fn decline(&mut self, verdict: Verdict, found: Recognised, turn: &Turn) -> Next {
+        match verdict {
+            Verdict::DiscardFirst => {
+                self.awaited = Some(found.digest);
+                Next::Go(Stage::Discarding(Discarding::begin(found.digest, turn)))
+            }
+            Verdict::Ask(doubt) => Next::End(UploadOutcome::Asked(doubt)),
+            Verdict::Refuse(objection) => Next::End(UploadOutcome::Refused(objection)),
+            _ => unreachable!("the others lead to a receipt"),
+        }
+    }
+
+    /// A deposit that has its number already was not judged.
+    fn submit(
+        &mut self,
+        deposit: NewDeposit,
+        judged_at: Option<LedgerState>,
+        services: &mut Services,
+        turn: &Turn,
+    ) -> Next {
+        let (Upload { answer, sender, revival, context, .. }, digest) =
+            (&self.upload, deposit.digest);
+        let submission = Submission {
+            deposit,
+            context: Some(context.clone()),
+            judged_at,
+            is_compared: *sender != Sender::Http,
+            revives: revival.is_some(),
+        };
+        if answer.replace.is_none() || self.known != Some(digest) {
+            return self.begin_commit(submission);
+        }
+        let keeping = Removal::begin(Removed::Replacements(digest), services, turn);
+        Next::Go(Stage::Keeping(keeping, submission))
+    }
+
+    fn begin_commit(&self, submission: Submission) -> Next {
+        let deposit = submission.deposit.clone();
+        let commit = Commit::new(submission, true).after_read(self.read);
+        Next::Go(Stage::Committing(Box::new(commit), deposit))
+    }
+
+    fn end(
+        &self,
+        number: u32,
+        NewDeposit { digest, reading, .. }: &NewDeposit,
+        services: &Services,
+    ) -> Result<UploadOutcome, Refusal> {
+        let (ledger, chains) = (services.inventory.ledger(), services.inventory.chains());
+        // This node may not have known of the record. Sent again, the file is compared with it.
+        if ledger.record_of(digest).is_some_and(|it| it.reading.provenance != reading.provenance) {
+            return Err(Refusal::OtherRules);
+        }
+        let old = reading.provenance.replaces.and_then(|link| chains.named_by(*digest, link));
+        let replaced = old.filter(|it| ledger.is_withdrawn(&it.digest)).map(|it| it.number);
+        if let (Some(old), None, Some(_)) = (old, replaced, self.upload.answer.replace) {
+            return Ok(UploadOutcome::Refused(Objection::OldOneKept(old.number)));
+        }
+        let context = ledger.contexts().get(digest).map(|it| it.context.clone());
+        Ok(UploadOutcome::Saved(Receipt {
+            number,
+            digest: *digest,
+            reading: *reading,
+            is_new: self.known != Some(*digest),
+            replaced,
+            context: (!services.has_lost_context(digest)).then(|| context.unwrap_or_default()),
+        }))
+    }
+}
