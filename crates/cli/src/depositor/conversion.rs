@@ -11,7 +11,8 @@ use api::{Answer, DepositReceipt};
 use client::{Lab, Upload};
 use formats::{DEFAULT_MAX_Q, Identifications, LibraryItem, Readers, Summary, TableRules, open};
 
-use super::{Prepared, Rewritten, is_of_disk, question};
+use super::rewritten::{Rewritten, with_left_out};
+use super::{Prepared, is_of_disk, question};
 
 pub struct Conversion {
     pub spectra: Input,
@@ -212,7 +213,7 @@ impl Prepared {
             let upload = Upload { revision: readers.revision(), ..self.upload(&file, &no_answer) };
             match lab.deposit(upload).await.map_err(anyhow::Error::from) {
                 Ok(saved) => {
-                    let mut saved = super::with_left_out(saved, left_out);
+                    let mut saved = with_left_out(saved, left_out);
                     saved.warnings.retain(|it| it != DepositReceipt::KEEPS_EARLIER_ENTRIES);
                     saved.warnings.push(DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned());
                     return Ok(Some(saved));

@@ -1,30 +1,33 @@
-//! Depositing one file and saying how it went, for `deposit` and `watch` alike.
+//! Depositing one file, for `deposit` and `watch` alike. Here are the flags that say what is sent.
 
 mod context_flags;
 mod conversion;
+mod outcome;
+mod prepared;
+mod rewritten;
 mod sources;
 mod table_flags;
 
-use std::fs::File;
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, Seek};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
-use api::{Answer, ContextFields, DepositReceipt, Question};
+use anyhow::{Context, ensure};
+use api::ContextFields;
+use client::Lab;
 use client::report::printable;
-use client::{Lab, Upload};
-use formats::{
-    DEFAULT_MAX_Q, FileError, Format, LibraryItem, PeptideRules, Problem, Readers, TableRules, open,
-};
+use formats::{DEFAULT_MAX_Q, Format, PeptideRules, Readers, TableRules, open};
 use tokio::runtime::Runtime;
 
 pub use self::context_flags::{ContextFlags, ContextSource};
 use self::conversion::{Conversion, Input, cuts_otherwise};
+pub use self::outcome::{blames_the_file, describe, is_of_disk, question};
+pub use self::prepared::Prepared;
+use self::rewritten::Rewritten;
 use self::sources::Spelt;
 use self::table_flags::TableFlags;
 use crate::connection::Connection;
-use crate::output::{say, warn};
+use crate::output::warn;
 
 #[derive(clap::Args)]
 pub struct LabChoice {
@@ -230,203 +233,4 @@ impl Selection {
             not_inherited: None,
         })
     }
-}
-
-/// A deposit that is ready to be sent.
-pub struct Prepared {
-    /// The very bytes that the lab will get, with the cursor at their start.
-    pub file: File,
-    name: String,
-    skip_invalid: bool,
-    /// The digest of the curator's files and choices, if they were converted.
-    sources: Option<String>,
-    /// See [`api::CONVERTED_FROM`].
-    converted_from: Option<String>,
-    conversion: Option<Conversion>,
-    marks: Vec<u64>,
-    /// Whether the lab is also to ask if it merely may be a copy.
-    pub only_new: bool,
-    /// As in [`Upload`].
-    pub seen: Option<String>,
-    /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
-    left_out: Option<DepositReceipt>,
-    /// Lines that say how it was made.
-    account: Vec<String>,
-    /// An empty value keeps a replacement from inheriting its field.
-    context: ContextFields,
-    not_inherited: Option<&'static str>,
-}
-
-impl Prepared {
-    /// In hexadecimal, as the lab lists a new deposit of it. A receipt may name another.
-    pub fn digest(&self) -> anyhow::Result<String> {
-        if let Some(sources) = &self.sources {
-            return Ok(sources.clone());
-        }
-        let (mut hasher, mut file) = (blake3::Hasher::new(), &self.file);
-        let hashed = hasher.update_reader(file).and_then(|_| file.rewind());
-        hashed.with_context(|| format!("cannot read {}", self.name))?;
-        Ok(hasher.finalize().to_string())
-    }
-
-    /// If it fails with a [`question`], it can be sent again with the answer.
-    pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
-        let mut saved = self.get_receipt(lab, answer).await?;
-        // A deposit that was there before keeps its context.
-        let is_emptied = |field: &&String| self.context.get(*field).is_some_and(String::is_empty);
-        saved.warnings.extend(saved.context.keys().filter(is_emptied).map(|field| {
-            format!(
-                "this deposit still shows its {field}. To remove that, run `spectramesh lab \
-                 context {} --{field} \"\"`",
-                saved.deposit
-            )
-        }));
-        Ok(saved)
-    }
-
-    async fn get_receipt(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
-        self.account.iter().for_each(say);
-        let saved = match lab.deposit(self.upload(&self.file, answer)).await {
-            Ok(saved) => saved,
-            Err(error) => {
-                let error = error.into();
-                return self.send_as_earlier(lab, &error).await?.ok_or(error);
-            }
-        };
-        Ok(match self.left_out.clone() {
-            Some(left_out) => with_left_out(saved, left_out),
-            None => saved,
-        })
-    }
-
-    fn upload<'a>(&'a self, file: &'a File, answer: &'a Answer) -> Upload<'a> {
-        let Self { name, skip_invalid, sources, marks, only_new, context, .. } = self;
-        let (skip_invalid, sources, only_new) = (*skip_invalid, sources.as_deref(), *only_new);
-        let seen = self.seen.as_deref();
-        Upload {
-            file,
-            name,
-            skip_invalid,
-            sources,
-            revision: Readers::Current.revision(),
-            converted_from: self.converted_from.as_deref(),
-            marks,
-            only_new,
-            seen,
-            answer,
-            context,
-            not_inherited: self.not_inherited,
-        }
-    }
-}
-
-/// The lab has seen only a converted file, in which placeholders stand for all that was left out.
-fn with_left_out(saved: DepositReceipt, own: DepositReceipt) -> DepositReceipt {
-    let DepositReceipt {
-        decoys,
-        skipped,
-        left_out,
-        corrected_precursors,
-        problems,
-        mut warnings,
-        ..
-    } = own;
-    warnings.retain(|it| !saved.warnings.contains(it));
-    let warnings = [&saved.warnings[..], &warnings].concat();
-    DepositReceipt { decoys, skipped, left_out, corrected_precursors, problems, warnings, ..saved }
-}
-
-/// What the curator must decide before the lab takes a file. The error has it in words.
-pub fn question(error: &anyhow::Error) -> Option<&Question> {
-    match error.downcast_ref()? {
-        client::Error::Rejected(problem) => problem.question.as_deref(),
-        _ => None,
-    }
-}
-
-/// The MGF that is deposited in place of a curator's file, and a receipt for what it leaves out.
-struct Rewritten<'a> {
-    mgf: BufWriter<&'a File>,
-    skip_invalid: bool,
-    drops_usis: bool,
-    receipt: DepositReceipt,
-    account: Vec<String>,
-}
-
-impl<'a> Rewritten<'a> {
-    fn to(file: &'a File, skip_invalid: bool) -> Self {
-        let (receipt, account) = Default::default();
-        Self { mgf: BufWriter::new(file), skip_invalid, drops_usis: false, receipt, account }
-    }
-
-    fn add(&mut self, item: Result<LibraryItem, Problem>) -> anyhow::Result<()> {
-        match item {
-            Ok(LibraryItem::Entry(mut entry)) => {
-                entry.usi.take_if(|_| self.drops_usis);
-                formats::mgf::write_entry(&mut self.mgf, &entry)?;
-                self.receipt.spectra += 1;
-            }
-            Ok(LibraryItem::Decoy { .. }) => self.receipt.decoys += 1,
-            Err(problem) if problem.fatal => bail!(problem),
-            Err(problem) => {
-                ensure!(
-                    self.skip_invalid,
-                    "{problem}\nPass --skip-invalid to leave it out and continue."
-                );
-                self.receipt.skipped += 1;
-                self.receipt.problems.push(problem.to_string());
-            }
-        }
-        Ok(())
-    }
-
-    /// The lab sees only the MGF, in which these oddities no longer show.
-    fn warn_of(&mut self, warnings: &[Problem]) {
-        self.receipt.warnings.extend(warnings.iter().map(Problem::to_string));
-    }
-
-    fn finish(mut self) -> anyhow::Result<(DepositReceipt, Vec<String>)> {
-        self.mgf.flush()?;
-        Ok((self.receipt, self.account))
-    }
-}
-
-/// Whether the fault lies with this file alone, so that others may still succeed.
-pub fn blames_the_file(error: &anyhow::Error) -> bool {
-    match error.downcast_ref() {
-        Some(client::Error::Rejected(problem)) => matches!(problem.status, 400 | 409 | 413),
-        Some(client::Error::File(..)) | None => true,
-        Some(_) => false,
-    }
-}
-
-/// Whether a disk or a share has failed, so that the file itself may be sound.
-pub fn is_of_disk(error: &anyhow::Error) -> bool {
-    error.chain().any(|cause| {
-        cause.is::<io::Error>()
-            || matches!(cause.downcast_ref(), Some(FileError::Disk { .. }))
-            || cause.downcast_ref::<Problem>().is_some_and(|problem| problem.of_disk)
-    })
-}
-
-/// A receipt in words.
-pub fn describe(path: &Path, receipt: &DepositReceipt) -> String {
-    let DepositReceipt { lab, deposit, spectra, decoys, skipped, .. } = receipt;
-    let file = path.display();
-    let mut lines =
-        vec![format!("{file}: saved at {lab} as deposit {deposit}, with {spectra} spectra")];
-    lines.extend(
-        receipt.replaced.map(|old| format!("it replaces deposit {old}, which is withdrawn")),
-    );
-    let context = Some(&receipt.context).filter(|context| !context.is_empty());
-    lines.extend(context.map(|_| format!("its context is {}", client::describe_context(context))));
-    lines.extend((*decoys > 0).then(|| format!("{decoys} decoys were left out")));
-    lines.extend((receipt.corrected_precursors > 0).then(|| {
-        let count = receipt.corrected_precursors;
-        format!("{count} entries got their peptide's m/z, since their precursors were over 20 ppm from it")
-    }));
-    lines.extend((*skipped > 0).then(|| format!("{skipped} faulty entries were left out")));
-    lines.extend(receipt.problems.iter().map(|problem| printable(problem).into_owned()));
-    lines.extend(receipt.warnings.iter().map(|it| format!("warning: {}", printable(it))));
-    lines.join("\n  ")
 }

@@ -1,0 +1,101 @@
+//! Sending one file, as it is or as it was converted.
+
+use std::fs::File;
+use std::io::Seek;
+
+use anyhow::Context;
+use api::{Answer, ContextFields, DepositReceipt};
+use client::{Lab, Upload};
+use formats::Readers;
+
+use super::conversion::Conversion;
+use super::rewritten::with_left_out;
+use crate::output::say;
+
+/// A deposit that is ready to be sent.
+pub struct Prepared {
+    /// The very bytes that the lab will get, with the cursor at their start.
+    pub file: File,
+    pub(super) name: String,
+    pub(super) skip_invalid: bool,
+    /// The digest of the curator's files and choices, if they were converted.
+    pub(super) sources: Option<String>,
+    /// See [`api::CONVERTED_FROM`].
+    pub(super) converted_from: Option<String>,
+    pub(super) conversion: Option<Conversion>,
+    pub(super) marks: Vec<u64>,
+    /// Whether the lab is also to ask if it merely may be a copy.
+    pub only_new: bool,
+    /// As in [`Upload`].
+    pub seen: Option<String>,
+    /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
+    pub(super) left_out: Option<DepositReceipt>,
+    /// Lines that say how it was made.
+    pub(super) account: Vec<String>,
+    /// An empty value keeps a replacement from inheriting its field.
+    pub(super) context: ContextFields,
+    pub(super) not_inherited: Option<&'static str>,
+}
+
+impl Prepared {
+    /// In hexadecimal, as the lab lists a new deposit of it. A receipt may name another.
+    pub fn digest(&self) -> anyhow::Result<String> {
+        if let Some(sources) = &self.sources {
+            return Ok(sources.clone());
+        }
+        let (mut hasher, mut file) = (blake3::Hasher::new(), &self.file);
+        let hashed = hasher.update_reader(file).and_then(|_| file.rewind());
+        hashed.with_context(|| format!("cannot read {}", self.name))?;
+        Ok(hasher.finalize().to_string())
+    }
+
+    /// If it fails with a [`question`](super::question), it can be sent again with the answer.
+    pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
+        let mut saved = self.get_receipt(lab, answer).await?;
+        // A deposit that was there before keeps its context.
+        let is_emptied = |field: &&String| self.context.get(*field).is_some_and(String::is_empty);
+        saved.warnings.extend(saved.context.keys().filter(is_emptied).map(|field| {
+            format!(
+                "this deposit still shows its {field}. To remove that, run `spectramesh lab \
+                 context {} --{field} \"\"`",
+                saved.deposit
+            )
+        }));
+        Ok(saved)
+    }
+
+    async fn get_receipt(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
+        self.account.iter().for_each(say);
+        let saved = match lab.deposit(self.upload(&self.file, answer)).await {
+            Ok(saved) => saved,
+            Err(error) => {
+                let error = error.into();
+                return self.send_as_earlier(lab, &error).await?.ok_or(error);
+            }
+        };
+        Ok(match self.left_out.clone() {
+            Some(left_out) => with_left_out(saved, left_out),
+            None => saved,
+        })
+    }
+
+    pub(super) fn upload<'a>(&'a self, file: &'a File, answer: &'a Answer) -> Upload<'a> {
+        let Self { name, skip_invalid, sources, marks, only_new, context, .. } = self;
+        let (skip_invalid, sources, only_new) = (*skip_invalid, sources.as_deref(), *only_new);
+        let seen = self.seen.as_deref();
+        Upload {
+            file,
+            name,
+            skip_invalid,
+            sources,
+            revision: Readers::Current.revision(),
+            converted_from: self.converted_from.as_deref(),
+            marks,
+            only_new,
+            seen,
+            answer,
+            context,
+            not_inherited: self.not_inherited,
+        }
+    }
+}
