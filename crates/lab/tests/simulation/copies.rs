@@ -11,6 +11,7 @@ use rand::prelude::*;
 use spectramesh_lab::machine::*;
 
 use crate::files;
+use crate::two_histories::worlds;
 use crate::uploads::ModelUpload;
 use crate::world::{Host, NodeId, World, ms, trace};
 
@@ -171,5 +172,28 @@ impl World {
             true => self.copies.compared.insert((lab, digest)),
             false => self.copies.compared.remove(&(lab, digest)),
         };
+    }
+}
+
+#[test]
+fn no_scan_is_saved_again_by_a_node_that_has_missed_a_deposit_or_a_withdrawal() {
+    let [original, copy] = [FILES.start, FILES.start + 1].map(files::digest);
+    let senders = [Sender::Command, Sender::Http].into_iter().cycle();
+    for (mut world, sender) in worlds().filter(|it| it.nodes.len() == 3).zip(senders) {
+        world.copies.scans.extend([(original, 1), (copy, 1)]);
+        for other in [Host::Node(0), Host::Node(1), Host::Directory] {
+            let ways = [(other, Host::Node(2)), (Host::Node(2), other)];
+            world.cuts.extend(ways.map(|way| (way, world.now + ms(60_000))));
+        }
+        world.save([FILES.start]);
+        if sender == Sender::Http {
+            world.promises[0].asked_to_withdraw.insert(original);
+            world.withdraw_number(1, None);
+        }
+        world.cuts.clear();
+        let upload = Request::Upload(Box::new(Upload { bytes: copy, sender, ..Upload::default() }));
+        world.request(2, upload, |_, _| ());
+        world.run_for(ms(20_000));
+        assert_eq!(world.directory.present_history(0), [original]);
     }
 }
