@@ -110,6 +110,27 @@ async fn no_scan_of_a_withdrawn_deposit_comes_back_unless_it_is_revived_or_repla
 }
 
 #[tokio::test]
+async fn a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_digest() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, first, second) = (lab.curator(LAB), file(1), with_one_scan_of(1, 9));
+    assert_eq!(post(&curator, &first, "").await, Ok(1));
+    assert_eq!(post(&curator, &second, "&replace=1").await, Ok(2));
+    let advice = post(&curator, &first, "&replace=2").await.unwrap_err();
+    assert!(advice.contains("--replace=2 --revive 1"), "{advice}");
+    for _ in 0..2 {
+        assert_eq!(post(&curator, &first, "&replace=2&revive=1").await, Ok(3));
+    }
+    assert_eq!(post(&curator, &file(2), "").await, Ok(4));
+    assert!(post(&curator, &first, "&replace=4").await.unwrap_err().contains("deposit 3 already"));
+
+    curator.client().withdraw(4, None).await.unwrap();
+    assert_eq!(post(&curator, &file(2), "&revive=4").await, Ok(5));
+    assert_eq!(curator.delete(&format!("files/{}", blake3::hash(&file(2)))).await, 200);
+    let withdrawn = curator.list().await.deposits.into_iter().map(|it| it.withdrawn);
+    assert_eq!(Vec::from_iter(withdrawn), [true, true, false, true, true]);
+}
+
+#[tokio::test]
 async fn a_node_that_never_had_a_withdrawn_deposit_knows_its_scans_and_keeps_them() {
     let mut lab = Lab::of_nodes(3).await;
     let (first, third) = (lab.curator(LAB), lab.curator(NODES[2]));

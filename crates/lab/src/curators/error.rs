@@ -34,7 +34,7 @@ pub enum DepositError {
     #[error(
         "these files are deposit {old}, which was withdrawn or retired, and deposit {new} is \
          searched in its place. To go back to them, withdraw deposit {new}, and then add \
-         --replace={old} (replace={old})"
+         --replace={old} (replace={old}). Or do both at once, with --replace={new} --revive {old}"
     )]
     Replaced { old: u32, new: u32 },
     #[error(
@@ -48,6 +48,11 @@ pub enum DepositError {
          its digest with --digest (digest=)"
     )]
     NotOfTheseFiles(u32),
+    #[error(
+        "these files are deposit {own} already, so nothing was replaced or deposited. To take \
+         deposit {named} back, run `spectramesh withdraw`"
+    )]
+    OtherDeposit { own: u32, named: u32 },
     #[error(
         "another deposit is under way, and this file may be a copy of it; send it again when that \
          one has its number"
@@ -112,6 +117,7 @@ impl From<Objection> for DepositError {
             Objection::Removed(number) => DepositError::Removed(number),
             Objection::Replaced { old, new } => DepositError::Replaced { old, new },
             Objection::NotOfTheseFiles(number) => DepositError::NotOfTheseFiles(number),
+            Objection::OtherDeposit { own, named } => DepositError::OtherDeposit { own, named },
             Objection::Withdrawn(number) => DepositError::Withdrawn(number),
             Objection::Overtaken(number) => DepositError::Overtaken(number),
             Objection::AfterAnother => DepositError::AfterAnother,
@@ -137,6 +143,7 @@ impl From<DepositError> for Problem {
             DepositError::DroppedCommand => StatusCode::FORBIDDEN,
             DepositError::Removed(_)
             | DepositError::Withdrawn(_)
+            | DepositError::OtherDeposit { .. }
             | DepositError::MayBeWithdrawn
             | DepositError::Overtaken(_)
             | DepositError::OldOneKept(_)

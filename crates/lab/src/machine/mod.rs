@@ -106,10 +106,7 @@ pub use self::sync_message::SyncMessage;
 use self::tip::TipKeeper;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
-pub use self::upload_protocol::{Finding, Receipt, UploadOutcome, UploadStep};
-pub use self::verdict::{
-    Comparison, Doubt, Evidence, Objection, Seen, Sender, Standing, Suspect, ToCompare, Upload,
-};
+pub use self::upload_protocol::*;
 
 /// What a node finds when it starts.
 #[derive(Default)]

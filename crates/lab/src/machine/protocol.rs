@@ -15,8 +15,7 @@ use super::ledger::Fact;
 use super::refusal::Refusal;
 use super::submission::Submission;
 use super::sync_message::SyncMessage;
-use super::upload_protocol::{Finding, UploadOutcome, UploadStep};
-use super::verdict::Upload;
+use super::upload_protocol::{Finding, Upload, UploadOutcome, UploadStep};
 
 /// The driver's name for a request. Each gets exactly one [`Action::Reply`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -24,11 +24,10 @@ use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
 use crate::machine::submission::{LedgerState, Submission};
 use crate::machine::turn::Turn;
-use crate::machine::upload_protocol::{Finding, Receipt, UploadOutcome, UploadStep};
-use crate::machine::verdict::{
-    Evidence, Link, Objection, Sender, Upload, Verdict, judge_copies, judge_upload, link_of,
-    to_compare,
+use crate::machine::upload_protocol::{
+    Evidence, Finding, Link, Objection, Receipt, Sender, Upload, UploadOutcome, UploadStep,
 };
+use crate::machine::verdict::{Verdict, judge_copies, judge_upload, link_of, to_compare};
 
 /// For so long an upload is judged again and again. A client waits 15 s for a word.
 const PATIENCE: Duration = Duration::from_secs(8);

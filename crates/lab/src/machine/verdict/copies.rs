@@ -9,63 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use api::Replace;
 use directory::RecordedDeposit;
 use library::{Digest, Likeness};
-use spectra::Provenance;
 
-use super::{Doubt, Objection, Sender, Upload, Verdict};
+use super::Verdict;
 use crate::machine::chains::{is_live, successor};
 use crate::machine::inventory::Inventory;
 use crate::machine::refusal::Refusal;
+use crate::machine::upload_protocol::{
+    Comparison, Doubt, Objection, Sender, Standing, Suspect, ToCompare, Upload,
+};
 
 /// Fewer could name another deposit by chance.
 const LEAST_DIGITS: usize = 12;
-
-/// What an upload must be compared with.
-#[derive(Clone, Debug, Default)]
-pub struct ToCompare {
-    /// Files in the log, with their provenance if they have a record.
-    pub held: Vec<(Digest, Option<Provenance>)>,
-    pub withdrawn: Vec<Digest>,
-}
-
-impl ToCompare {
-    pub fn without_unnumbered(mut self) -> ToCompare {
-        self.held.retain(|(_, recorded)| recorded.is_some());
-        self
-    }
-}
-
-/// What the spectrum hashes show.
-#[derive(Clone, Debug, Default)]
-pub struct Comparison {
-    pub held: BTreeMap<Digest, Likeness>,
-    /// The disk may know of withdrawals that a restore has taken from the ledger.
-    pub withdrawn: BTreeMap<Digest, Likeness>,
-    /// Those of the held that have the upload's name, if it has `replace=known`.
-    pub namesakes: Vec<Digest>,
-    /// Withdrawn deposits whose hashes no node has.
-    pub without_hashes: Vec<Digest>,
-    /// A curator wants no more questions about these.
-    pub waived: BTreeSet<Digest>,
-}
-
-/// A deposit that an upload may repeat.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Suspect {
-    /// 0 if it has none.
-    pub number: u32,
-    pub digest: Digest,
-    pub standing: Standing,
-    /// Nothing if its spectra are gone.
-    pub likeness: Option<Likeness>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Standing {
-    Live,
-    Lost,
-    Retired,
-    Withdrawn,
-}
 
 pub fn to_compare(sender: Sender, inventory: &Inventory) -> Result<ToCompare, Refusal> {
     let ledger = inventory.ledger();

@@ -8,78 +8,15 @@ mod copies;
 #[cfg(test)]
 mod tests;
 
-use api::{Answer, Replace};
+use api::Replace;
 use directory::{NewDeposit, RecordedDeposit};
 use library::Digest;
-use spectra::{Provenance, ShortDigest};
 
-pub use self::copies::{Comparison, Standing, Suspect, ToCompare, judge_copies, to_compare};
+pub use self::copies::{judge_copies, to_compare};
 use super::inventory::Inventory;
 use super::recognition::Recognised;
 use super::refusal::Refusal;
-use super::submission::GivenContext;
-
-/// What is known of an upload before it is read.
-#[derive(Clone, Debug, Default)]
-pub struct Upload {
-    /// The digest of what was sent.
-    pub bytes: Digest,
-    /// That of the curator's files, if a client has converted them.
-    pub sources: Option<Digest>,
-    /// That of the run's or library's own file, if it is known.
-    pub origin: Option<Digest>,
-    /// That of a new deposit of it.
-    pub provenance: Provenance,
-    pub answer: Answer,
-    pub sender: Sender,
-    /// Its sender is of a release that may change nothing else.
-    pub may_only_restore: bool,
-    pub seen: Seen,
-    /// See [`revival_of`](crate::machine::LabMachine::revival_of).
-    pub revival: Option<(Digest, ShortDigest)>,
-    pub context: GivenContext,
-}
-
-/// What an upload's sender had seen of the lab's [`api::Removals`], as far as it says.
-#[derive(Clone, Debug, Default)]
-pub struct Seen {
-    pub tag: Option<String>,
-    pub deposits: Option<u32>,
-    pub kept: Option<u32>,
-}
-
-/// It says how readily the upload gets a question.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Sender {
-    /// It may double a live scan.
-    #[default]
-    Http,
-    /// The `deposit` command, or a client that converts or replaces as that does.
-    Command,
-    /// Nobody has chosen the file, so any likeness is worth a question.
-    Watcher,
-}
-
-/// For files that the lab knows by a digest, and has not removed.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Evidence {
-    /// The log has that deposit's file.
-    pub is_held: bool,
-    pub has_same_entries: bool,
-    /// The readers of an earlier release would give the entries of its missing file.
-    pub had_same_entries: bool,
-    /// That of a file without a number.
-    pub link: Link,
-}
-
-/// What a file would replace if it got a number now.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Link {
-    #[default]
-    None,
-    OpenTo(u32),
-    Closed,
-}
+use super::upload_protocol::{Doubt, Evidence, Link, Objection, Upload};
 
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
@@ -99,42 +36,6 @@ pub enum Verdict {
     DiscardFirst,
     Ask(Doubt),
     Refuse(Objection),
-}
-
-/// What only the curator can decide.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Doubt {
-    OtherFlags,
-    LostAndReadOtherwise,
-    Copies {
-        same: Vec<Suspect>,
-        /// The lab no longer has their spectra.
-        possible: Vec<Suspect>,
-        /// Whether `--replace` needs no number.
-        is_known: bool,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Objection {
-    Refusal(Refusal),
-    /// These very files are that deposit, or one without a number if it is 0.
-    Withdrawn(u32),
-    /// Only its number brings it back.
-    Removed(u32),
-    /// Bringing back the `old` deposit would double the run.
-    Replaced {
-        old: u32,
-        new: u32,
-    },
-    NotOfTheseFiles(u32),
-    AfterAnother,
-    /// That deposit may be a later reading than the upload.
-    Overtaken(u32),
-    MayBeWithdrawn,
-    /// It is saved, but that deposit was kept meanwhile.
-    OldOneKept(u32),
-    MayOnlyRestore,
 }
 
 pub fn judge_upload(upload: &Upload, found: &Recognised, evidence: Evidence) -> Verdict {
@@ -162,19 +63,22 @@ fn judge_files(upload: &Upload, found: &Recognised, evidence: Evidence) -> Verdi
         && named != found.replaced
         && (named != found.replaced_by || found.removal.is_none())
     {
-        return Verdict::Refuse(Objection::NotOfTheseFiles(number));
+        return Verdict::Refuse(Objection::OtherDeposit { own: record.number, named: number });
     }
     let recorded = found.record.as_ref().map(|record| record.reading.provenance);
     let is_earlier = recorded.is_some_and(|it| it.revision < provenance.revision);
     if let Some(refusal) = &found.removal {
         let number = found.record.as_ref().map_or(0, |it| it.number);
-        if answer.revive.contains(&number) && named.is_none() && *refusal != Refusal::Left {
+        // With the number of the deposit that has replaced them, that replacement is undone.
+        let may_revive = named.is_none() || named == found.replaced_by;
+        if answer.revive.contains(&number) && may_revive && *refusal != Refusal::Left {
             return Verdict::Compare(None);
         }
         let converted = recorded.filter(|it| it.converted.is_some());
         let may_differ =
             is_earlier || converted.is_some_and(|it| !it.was_converted_into(&found.bytes));
-        return match found.record.as_ref().filter(|_| may_differ && *refusal != Refusal::Left) {
+        let has_advice = (may_differ || found.replaced_by.is_some()) && *refusal != Refusal::Left;
+        return match found.record.as_ref().filter(|_| has_advice) {
             None if *refusal == Refusal::Withdrawn => Verdict::Refuse(Objection::Withdrawn(number)),
             None => Verdict::Refuse(Objection::Refusal(refusal.clone())),
             Some(record) => match found.replaced_by {

@@ -1,6 +1,9 @@
-use directory::{Reading, RecordedDeposit, SealedName};
+use api::Answer;
+use directory::{Reading, SealedName};
+use spectra::Provenance;
 
 use super::*;
+use crate::machine::Sender;
 
 const CONVERTED: Provenance =
     Provenance { converted: Some([7; 16]), ..Provenance::of(spectra::Revision::CURRENT) };
