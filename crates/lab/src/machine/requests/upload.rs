@@ -73,6 +73,9 @@ pub struct Uploading {
     /// The file that it has staged, and the earlier upload for whose end it has waited.
     staged: Option<NewDeposit>,
     awaited: Option<Digest>,
+    /// A file that has been in the log ever since it was recognised. Another upload may discard it,
+    /// and stage another reading under its digest.
+    intact: Option<Digest>,
     /// The recorded deposit that the files were.
     known: Option<Digest>,
     /// When it stops being judged anew.
@@ -85,8 +88,8 @@ impl Uploading {
             && (upload.sender != Sender::Http || !services.has_commits());
         let read = may_lag.then(|| (services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT)));
         let stage = Some(Stage::Recognising(turn.now.monotonic));
-        let (finding, staged, awaited, known, deadline) = Default::default();
-        Uploading { id, upload, stage, finding, read, staged, awaited, known, deadline }
+        let (finding, staged, awaited, intact, known, deadline) = Default::default();
+        Uploading { id, upload, stage, finding, read, staged, awaited, intact, known, deadline }
     }
 
     pub fn commit(&mut self) -> Option<&mut Commit> {
@@ -109,6 +112,7 @@ impl Uploading {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Option<Result<UploadOutcome, Refusal>> {
+        self.intact.take_if(|it| !services.inventory.holds(it));
         loop {
             let stage = self.stage.take().expect("an upload that has ended takes no step");
             let outcome = match self.advance(stage, is_turn_free, services, turn) {
@@ -216,6 +220,7 @@ impl Uploading {
             && (has_just_come || numbers.is_some_and(|(seen, own)| seen < own));
         let (digest, record) = (found.digest, found.record.clone());
         let is_held = services.inventory.holds(&digest);
+        self.intact = is_held.then_some(digest);
         // The name of an old deposit carries the digest of its entries.
         let needs_name = record.as_ref().is_some_and(|it| it.reading.provenance.entries.is_none());
         match self.staged.clone().filter(|it| it.digest == digest && record.is_none() && is_held) {
@@ -294,8 +299,8 @@ impl Uploading {
             return Ok(Next::End(UploadOutcome::Refused(Objection::MayBeWithdrawn)));
         }
         match held {
+            Some(held) if self.intact != Some(held.digest) => self.judge_again(turn),
             Some(_) if replaced != reread => Ok(self.decline(Verdict::DiscardFirst, found, turn)),
-            Some(held) if !services.inventory.holds(&held.digest) => self.judge_again(turn),
             Some(held) => Ok(self.submit(held, Some(judged_at), services, turn)),
             None => {
                 let chains = services.inventory.chains();
