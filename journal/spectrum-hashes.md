@@ -33,6 +33,32 @@ Plain uploads are looked up only among the withdrawn deposits, which have tables
 The hashes cannot be made again, so they are written before the withdrawal is confirmed, twice, and peers fetch them. The directory would outlast more, but hashes of spectra should not leave the lab. They have no key, since a lost key would revive runs.
 A failure to write them does not stop the erasure: the disk may be full, and a deposit without hashes only costs questions.
 
+## What it costs
+
+We timed a debug build against the release build of 0.4.0, once each, on three cores of a busy machine. So differences of a third mean little. The figures for 0.4.0 are in brackets.
+
+| | Lab of 10,000 spectra | Lab of 2 million |
+|---|---|---|
+| The first `deposit`, which builds the tables | 0.31 s | 5.8 s, or 16 s of CPU |
+| A later `deposit` of 50 spectra | 0.037 s | 0.029 s (0.044) |
+| A later `deposit` of 20,000 | | 0.52 s (0.30) |
+| Plain uploads of 50 spectra a second, with no withdrawal | 150 (204) | 261 (240) |
+| The same after a withdrawal | 185 (204) | 128 (192) |
+| Bytes on disk for each spectrum | 26, in deposits of 50 | 11.0 |
+
+We did not time a lab of 50 million. At this rate its first command would wait about 100 s on four cores, which is longer than the default of `--retry-for`.
+
+## One request for each upload
+
+The handler used to ask the lab's machine several questions, read the disk between them, and then submit. The races lay between those steps, and the simulation saw none of them, since it sent a finished submission.
+Now the handler sends `Request::Upload`, and the machine tells it what to read (`lab/machine/requests/upload.rs`). The simulation sends the same request, gives each file a set of scans, and checks that none is live twice unasked.
+`scripts/plant-bugs` has bugs in the verdict for it to catch. The schedules of replacement chains still send finished submissions.
+
+Its first run found a race: an upload examined a file without a number, another discarded that file and staged its own reading under the same digest, and the first then recorded a description of the file that was gone.
+An upload now starts over if the file has left the log since it was recognised.
+
+We expected less code, and got more: about 330 lines for the hashes with their tables and copies, and 500 for the request, whose stages were lines of one function and are now states.
+
 ## Wrong guesses
 
 - **The hashes first lay in `log/`,** for its backups. Three probes, and any operator who looks, take a `log/` that is not empty for a failed erasure.
