@@ -78,8 +78,12 @@ impl Federation {
 
     /// Sends the file until it is acknowledged, and returns its number.
     pub async fn deposit(&self, lab: usize, file: Vec<u8>) -> u32 {
+        self.deposit_with(lab, "name=test", file).await
+    }
+
+    pub async fn deposit_with(&self, lab: usize, query: &str, file: Vec<u8>) -> u32 {
         let lab = &self.mesh.file.labs[lab];
-        let url = format!("{}/v1/deposits?name=test", lab.deposit_url);
+        let url = format!("{}/v1/deposits?{query}", lab.deposit_url);
         let receipt: DepositReceipt = eventually("a receipt", async || {
             let reply = self.http.post(&url, &lab.token, file.clone().into(), TIMEOUT).await;
             read(reply.map_err(|error| error.to_string())?)

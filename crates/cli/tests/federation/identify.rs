@@ -168,7 +168,7 @@ async fn a_resumed_run_keeps_no_match_from_a_withdrawn_deposit() {
     assert_eq!(rows(&work.join("out/psms.tsv")).len(), 100);
 
     succeed("withdraw 1 --lab lab-0000 --yes").await;
-    federation.deposit(0, library("NEXTK", held).to_mgf()).await;
+    federation.deposit_with(0, "name=test&revive=1", library("NEXTK", held).to_mgf()).await;
     succeed("policy budget 10000 --lab lab-0000").await;
     federation.search_through(&elsewhere, &[2]).await;
     succeed(identify).await;
