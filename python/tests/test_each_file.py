@@ -215,7 +215,8 @@ def test_follow_once_prints_the_match_that_a_withdrawn_one_had_hidden(study, tmp
         mesh.run("withdraw", first, "--lab", "lab-0001", "--yes")
         return eventually(lambda: first in mesh.json("search", folder / "blank.mgf")["coverage"].get("retired", {}).get("lab-0001", []), "it is retired")
 
-    (library := tmp_path / "first.mgf").write_text(mgf_entry(spectrum("FDETLNVSAGHK") | {"intensity": [2] * 18 + [0]}, SEQ="FDETLNVSAGHK") + mgf_entry(spectrum("WYEDGK"), SEQ="WYEDGK"))
+    earlier = spectrum("FDETLNVSAGHK") | {"intensity": [2] * 18 + [0]}
+    (library := tmp_path / "first.mgf").write_text(mgf_entry(earlier, SEQ="FDETLNVSAGHK") + mgf_entry(spectrum("WYEDGK"), SEQ="WYEDGK"))
     first = mesh.json("deposit", library, "--lab", "lab-0001")["deposit"]
     with two_batches(mesh, tmp_path, "FDETLNVSAGHK", withdraw) as follow, follow() as only:
         assert ([json.loads(it)["deposit"] for it in only.communicate()[0].splitlines()], only.returncode) == ([first + 1], 0)
