@@ -79,6 +79,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files](G50-refused-upload-gives-its-context-away.md) |
+| W221 | [A replacement could not be undone](W221-replacement-cannot-be-undone.md) |
 | G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |
 | S15 | [A lost disk, an old node or a race can still leave a replacement searched](S15-replacements-after-a-lost-disk.md) |
