@@ -8,6 +8,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
+| W203 | [A copy of a withdrawn deposit passes while the only node with its hashes is silent](W203-silent-peer-has-the-only-hashes.md) |
 | V22 | [An old lab far from the directory again needs over five seconds after a restart](V22-old-far-lab-restarts-too-slowly-again.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
@@ -109,6 +110,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K18, K19 | [Isomers that few ions tell apart are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |
+| W200 | [Withdrawn scans came back in a rounded part, or by an adoption](W200-withdrawn-scans-come-back.md) |
+| W201 | [The advice about copies went in circles, and named no file](W201-advice-about-copies-goes-in-circles.md) |
 | W170 | [Libraries and tables were misread in silence](W170-files-were-misread-in-silence.md) |
 | X51 | [A PIN whose ids are titles lost its decoys from the estimate if their ids were marked](X51-pin-with-titles-loses-its-marked-decoys.md) |
 | X52 | [Percolator's right winner was left out beside an incomplete runner-up with the same q-value](X52-winner-is-left-out-beside-an-incomplete-tie.md) |

@@ -226,9 +226,12 @@ impl Lab {
         self.ask(&Method::DELETE, "/v1/losses").await
     }
 
-    /// Has the files numbered that are set aside at the node.
-    pub async fn adopt(&self) -> Result<api::AdoptedFiles, Error> {
-        self.ask(&Method::POST, "/v1/adoptions").await
+    /// Has the files numbered that are set aside at the node. They may have scans of the withdrawn
+    /// deposits in `revive`.
+    pub async fn adopt(&self, revive: &[u32]) -> Result<api::AdoptedFiles, Error> {
+        let numbers = Vec::from_iter(revive.iter().map(u32::to_string)).join(",");
+        let query = if revive.is_empty() { "" } else { "?revive=" };
+        self.ask(&Method::POST, &format!("/v1/adoptions{query}{numbers}")).await
     }
 
     /// Says that the machines which the node replaces, or no longer lists as peers, are stopped.

@@ -210,11 +210,11 @@ impl Library {
         self.log.replay(digest, visit)
     }
 
-    /// The [sample](SpectrumHashes::into_sample) that stands for a deposit. It reads the whole file.
+    /// Those of all its entries. It reads the whole file.
     pub fn spectrum_hashes(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
         let mut hashes = SpectrumHashes::default();
         self.replay(digest, |entry| hashes.push(entry))?;
-        Ok(hashes.into_sample())
+        Ok(hashes)
     }
 
     /// Works the digest out from the log, for a deposit whose provenance has none.

@@ -96,7 +96,12 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
                 saved.push(described);
             }
             Err(error) => {
-                eprintln!("error: {error:#}");
+                // The lab's other refusals name the file themselves.
+                let is_conflict = matches!(error.downcast_ref(), Some(client::Error::Rejected(it)) if it.status == 409);
+                match is_conflict && arguments.files.len() > 1 {
+                    true => eprintln!("error: {name}: {error:#}"),
+                    false => eprintln!("error: {error:#}"),
+                }
                 let mut failure = json!({"file": name, "error": format!("{error:#}")});
                 if let Some(question) = question(&error) {
                     failure["question"] = json!(question);

@@ -131,6 +131,48 @@ async fn a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_dige
 }
 
 #[tokio::test]
+async fn a_small_part_of_a_large_withdrawn_deposit_does_not_come_back_with_other_digits() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, all) = (lab.curator(LAB), Vec::from_iter((1..=40).flat_map(entries)));
+    assert_eq!(post(&curator, &mgf(all.iter().cloned()), "").await, Ok(1));
+    curator.client().withdraw(1, None).await.unwrap();
+    for part in all.chunks(10).step_by(10) {
+        let rounded = part.iter().cloned().map(|mut entry| {
+            entry.spectrum.mz.iter_mut().for_each(|mz| *mz = (*mz * 1e2).round() / 1e2);
+            entry
+        });
+        assert_barred_by(1, &curator, &mgf(rounded)).await;
+    }
+    assert_eq!(post(&curator, &file(41), "").await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_second_question_keeps_the_answer_to_the_first() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, merged) = (lab.curator(LAB), [file(1), file(2)].concat());
+    for seed in [1, 2] {
+        curator.deposit(seed).await;
+    }
+    let words = post(&curator, &merged, "&only_new=true&beside=1").await.unwrap_err();
+    assert!(words.ends_with("--beside 1,2 (beside=1,2)"), "{words}");
+    let words = post(&curator, &merged, "&replace=1").await.unwrap_err();
+    assert!(words.ends_with("(beside=2)") && !words.contains("--replace"), "{words}");
+    assert_eq!(post(&curator, &merged, "&replace=1&beside=2").await, Ok(3));
+}
+
+#[tokio::test]
+async fn a_question_names_its_file_among_several() {
+    let (lab, folder) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    for (name, bytes) in [("a.mgf", file(1)), ("b.mgf", with_one_scan_of(1, 9))] {
+        std::fs::write(folder.path().join(name), bytes).unwrap();
+    }
+    let mut command = lab.curator(LAB).command("deposit a.mgf b.mgf");
+    let output = command.current_dir(&folder).output().await.unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("b.mgf: these files have spectra of deposit 1,"), "{output:?}");
+}
+
+#[tokio::test]
 async fn a_node_that_never_had_a_withdrawn_deposit_knows_its_scans_and_keeps_them() {
     let mut lab = Lab::of_nodes(3).await;
     let (first, third) = (lab.curator(LAB), lab.curator(NODES[2]));
@@ -216,4 +258,33 @@ async fn a_copy_of_an_upload_without_a_number_is_not_kept() {
     assert!(!deposit(&curator, &copy, " --retry-for 1").await.status.success());
     assert!(log_file(&lab.data(LAB), &file(2)).exists());
     assert!(!log_file(&lab.data(LAB), &copy).exists());
+}
+
+#[tokio::test]
+async fn an_adoption_brings_no_withdrawn_scan_back_unless_it_is_revived() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let copy = with_one_scan_of(1, 9);
+    lab.reboot(LAB, |data| {
+        for (bytes, seeds) in [(&copy, [9, 1]), (&file(2), [2, 3])] {
+            let (library, digest) = (library::Library::open(data).unwrap(), blake3::hash(bytes));
+            let provenance = spectra::Provenance::of(spectra::Revision::CURRENT);
+            let entries = seeds.into_iter().flat_map(entries).map(Ok::<_, ()>);
+            library.stage_as(provenance, "a.mgf", digest.into(), entries).unwrap().unwrap();
+        }
+    });
+    let digest = curator.list().await.deposits[0].digest.clone();
+    curator.client().withdraw(1, Some(&digest)).await.unwrap();
+
+    let output = curator.command("lab settle --adopt").output().await.unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let named = format!("1 of them: {}.", blake3::hash(&copy));
+    assert!(said.contains(&named) && said.contains("--revive 1 "), "{output:?}");
+    let list = curator.list().await;
+    assert_eq!((list.deposits.len(), list.set_aside.len()), (1, 2));
+
+    let output = curator.command("lab settle --adopt --revive 1").output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    curator.await_holding(3).await;
 }

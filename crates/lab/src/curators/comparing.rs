@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::context::CuratorApi;
 use super::error::DepositError;
 use super::parse::{self, DepositRequest};
+use crate::driver::Driver;
 use crate::machine::{Comparison, Refusal, Sender, ToCompare};
 use crate::replication::withdrawn_hashes::gather;
 use crate::storage::Storage;
@@ -54,15 +55,11 @@ impl Comparer {
         }
 
         let (hashes, request) = (self.hashes().await?, self.request.clone());
-        let runtime = tokio::runtime::Handle::current();
+        let from_log = sample_reader(driver);
         let looking = storage.blocking(move |disk| {
             let (own, of_run) = &*hashes;
             let with_reading = |(digest, recorded): (Digest, Option<_>)| {
                 Some((digest, recorded.or_else(|| disk.library.reading_of(&digest))?.entries))
-            };
-            let from_log = |digest: &Digest| {
-                let _within = runtime.enter();
-                disk.library.spectrum_hashes(digest).inspect_err(|_| driver.note_file(*digest))
             };
             let held = Vec::from_iter(held.into_iter().filter_map(with_reading));
             let held = disk.held_index.compare(&held, from_log, own, of_run)?;
@@ -92,7 +89,7 @@ impl Comparer {
         if storage.withdrawn_hashes.has(&digest) || storage.library.holds(&digest) {
             return Ok(());
         }
-        let sample = self.hashes().await?.0.clone().into_sample();
+        let sample = self.hashes().await?.0.clone().into_withdrawn();
         if !sample.is_empty() {
             storage.blocking(move |disk| disk.withdrawn_hashes.keep(&digest, &sample)).await?;
         }
@@ -106,6 +103,18 @@ impl Comparer {
         let (_turn, request) = (self.api.parsers.acquire().await, self.request.clone());
         let hashes = self.api.driver.storage().blocking(move |_| hashes_of(&request)).await?;
         Ok(self.hashes.insert(Arc::new(hashes)).clone())
+    }
+}
+
+/// Reads a file's sample from the log, on any thread. The machine hears of a file that fails.
+pub fn sample_reader(
+    driver: Arc<Driver>,
+) -> impl Fn(&Digest) -> Result<SpectrumHashes, library::Error> + Sync {
+    let runtime = tokio::runtime::Handle::current();
+    move |digest| {
+        let _within = runtime.enter();
+        let hashes = driver.storage().library.spectrum_hashes(digest);
+        hashes.map(SpectrumHashes::into_sample).inspect_err(|_| driver.note_file(*digest))
     }
 }
 

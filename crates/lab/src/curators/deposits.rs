@@ -105,15 +105,8 @@ impl Parameters {
     }
 
     fn answer(&self) -> Result<Answer, Problem> {
-        let numbers = |name, given: &Option<String>| {
-            let all = given.iter().flat_map(|numbers| numbers.split(',')).map(str::parse);
-            all.collect::<Result<_, _>>().map_err(|_| {
-                Problem::bad_request(format!(
-                    "{name} takes deposits' numbers, with commas between them"
-                ))
-            })
-        };
-        let (beside, revive) = (numbers("beside", &self.beside)?, numbers("revive", &self.revive)?);
+        let (beside, revive) =
+            (numbers_in("beside", &self.beside)?, numbers_in("revive", &self.revive)?);
         let replace = self.replace.as_deref().map(str::parse).transpose();
         let wrong = |_| Problem::bad_request("replace takes a deposit's number, or the word known");
         let (replace, digest) = (replace.map_err(wrong)?, self.digest.clone());
@@ -122,6 +115,14 @@ impl Parameters {
         }
         Ok(Answer { new: self.new, waive: self.waive, beside, revive, replace, digest })
     }
+}
+
+/// The deposits that a parameter lists.
+pub fn numbers_in(name: &str, given: &Option<String>) -> Result<Vec<u32>, Problem> {
+    let all = given.iter().flat_map(|numbers| numbers.split(',')).map(str::parse);
+    all.collect::<Result<_, _>>().map_err(|_| {
+        Problem::bad_request(format!("{name} takes deposits' numbers, with commas between them"))
+    })
 }
 
 pub async fn deposit(

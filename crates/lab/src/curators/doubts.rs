@@ -1,6 +1,8 @@
 //! The question that a curator gets about files that may repeat other deposits.
 
-use api::{DepositName, Question};
+use std::collections::BTreeSet;
+
+use api::{Answer, DepositName, Question, Replace};
 use library::Likeness;
 
 use super::error::DepositError;
@@ -9,17 +11,24 @@ use crate::machine::{Doubt, Standing, Suspect};
 
 const MAX_NUMBERS_SHOWN: usize = 20;
 
-/// `known` is the deposit that was last examined.
-pub fn ask(doubt: Doubt, known: Option<&KnownFiles>) -> DepositError {
+/// `given` is what the upload has answered already, and `known` the deposit that was last examined.
+pub fn ask(doubt: Doubt, given: &Answer, known: Option<&KnownFiles>) -> DepositError {
     let known = || known.expect("only a deposit that was examined raises this doubt");
     match doubt {
         Doubt::OtherFlags => known().ask_about_flags(),
         Doubt::LostAndReadOtherwise => known().ask_about_loss(),
-        Doubt::Copies { same, possible, is_known } => ask_about_copies(&same, &possible, is_known),
+        Doubt::Copies { same, possible, is_known } => {
+            ask_about_copies(&same, &possible, is_known, given)
+        }
     }
 }
 
-fn ask_about_copies(same: &[Suspect], possible: &[Suspect], is_known: bool) -> DepositError {
+fn ask_about_copies(
+    same: &[Suspect],
+    possible: &[Suspect],
+    is_known: bool,
+    given: &Answer,
+) -> DepositError {
     let is_removed = |it: &Suspect| matches!(it.standing, Standing::Withdrawn | Standing::Retired);
     let (removed, live): (Vec<_>, Vec<_>) = same.iter().copied().partition(is_removed);
     let name = |it: &Suspect| DepositName { deposit: it.number, digest: library::hex(&it.digest) };
@@ -47,7 +56,9 @@ fn ask_about_copies(same: &[Suspect], possible: &[Suspect], is_known: bool) -> D
         true => removed.iter().rfind(|it| it.number > 0),
         false => live.iter().find(is_proved),
     };
-    if let Some(Suspect { number, .. }) = replaceable {
+    if let Some(Replace::Deposit(number)) = given.replace {
+        words += &format!(" They can replace only one deposit, and you have named {number}.");
+    } else if let Some(Suspect { number, .. }) = replaceable {
         let flag = if is_known { "--replace".to_owned() } else { format!("--replace={number}") };
         words += &format!(
             " If they are a new reading of deposit {number}, which is then withdrawn for good, add \
@@ -56,9 +67,11 @@ fn ask_about_copies(same: &[Suspect], possible: &[Suspect], is_known: bool) -> D
     } else if live.iter().any(|it| it.standing == Standing::Lost) {
         words += " To replace a lost deposit, add --replace=NUMBER and --digest DIGEST.";
     }
-    let flags = [("beside", &live), ("revive", &removed)].into_iter().filter(|it| !it.1.is_empty());
-    let flags = flags.map(|(flag, all)| {
-        let numbers = Vec::from_iter(all.iter().map(|it| it.number.to_string())).join(",");
+    let flags = [("beside", &live, &given.beside), ("revive", &removed, &given.revive)];
+    // A parameter may be given only once, so the advice keeps the numbers that it has had.
+    let flags = flags.into_iter().filter(|it| !it.1.is_empty()).map(|(flag, asked, given)| {
+        let all = BTreeSet::from_iter(asked.iter().map(|it| &it.number).chain(given));
+        let numbers = Vec::from_iter(all.iter().map(|it| it.to_string())).join(",");
         format!("--{flag} {numbers} ({flag}={numbers})")
     });
     words += &format!(" To publish them all the same, add {}", Vec::from_iter(flags).join(" and "));

@@ -26,6 +26,8 @@ pub enum DepositError {
     Empty { name: String, decoys: u64, skipped: u64, first: String },
     #[error("{0}")]
     Asks(String, Question),
+    #[error("{0}")]
+    AdoptsWithdrawn(String),
     #[error(
         "these files are deposit {0}, which was withdrawn or retired. To publish them all the \
          same, as they are read now and under a new number, add --replace={0} (replace={0})"
@@ -149,6 +151,7 @@ impl From<DepositError> for Problem {
             | DepositError::OldOneKept(_)
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
+            | DepositError::AdoptsWithdrawn(_)
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother
             | DepositError::Hashing(_)

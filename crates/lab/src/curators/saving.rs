@@ -30,7 +30,9 @@ pub async fn save(
     }
     match outcome.await? {
         UploadOutcome::Saved(saved) => Ok((reader.receipt(&saved), saved.is_new)),
-        UploadOutcome::Asked(doubt) => Err(doubts::ask(doubt, reader.known.as_ref())),
+        UploadOutcome::Asked(doubt) => {
+            Err(doubts::ask(doubt, &reader.request.upload.answer, reader.known.as_ref()))
+        }
         UploadOutcome::Refused(objection) => Err(objection.into()),
         UploadOutcome::Unread => Err(reader.failure.expect("a step has failed")),
     }

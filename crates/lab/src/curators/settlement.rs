@@ -4,11 +4,14 @@
 use std::sync::Arc;
 
 use api::{AcceptedLoss, AdoptedFiles, Problem, SettledDeposit};
-use axum::extract::{Path, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 
+use super::adopted_scans::refuse_revival;
 use super::context::CuratorApi;
+use super::deposits::numbers_in;
 use crate::chores::losses::LossWatch;
 use crate::machine::{Refusal, Request, Response};
 
@@ -26,11 +29,21 @@ pub async fn settle(
     Ok(Json(SettledDeposit { lab: api.lab.clone(), deposit: number, digest: library::hex(&keep) }))
 }
 
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdoptionParameters {
+    revive: Option<String>,
+}
+
 pub async fn adopt(
     State(api): State<Arc<CuratorApi>>,
+    parameters: Result<Query<AdoptionParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<Json<AdoptedFiles>, Problem> {
     api.authorize(&headers)?;
+    let parameters = parameters.map_err(|error| Problem::bad_request(error.body_text()))?;
+    let revive = numbers_in("revive", &parameters.revive)?;
+    api.driver.storage().unless_hung(0, refuse_revival(&api, &revive)).await??;
     match api.driver.storage().unless_hung(0, api.driver.request(Request::Adopt)).await? {
         Ok(Response::Adopted(mut deposits)) => {
             deposits.sort_unstable();

@@ -11,7 +11,7 @@ use super::link::{LinkError, Message, PeerLink, TIMEOUT};
 use super::peer::Peer;
 use crate::storage::Storage;
 
-/// They must fit a frame. That is a deposit of over ten million spectra.
+/// They must fit a frame. That is a deposit of over six million spectra.
 const MAX_BYTES: usize = 128 << 20;
 
 /// Gets the hashes of the `withdrawn` deposits from the log, or else from the peers. Returns those
@@ -75,7 +75,8 @@ pub async fn answer(
     for digest in wanted.into_iter().filter(is_here) {
         let reading = storage.blocking(move |disk| {
             // The withdrawal may not have reached this node yet.
-            let from_log = || disk.library.spectrum_hashes(&digest);
+            let from_log =
+                || disk.library.spectrum_hashes(&digest).map(SpectrumHashes::into_withdrawn);
             let kept = disk.withdrawn_hashes.read(&digest);
             let hashes = if kept.as_ref().is_ok_and(|it| !it.is_empty()) {
                 kept

@@ -18,6 +18,9 @@ pub struct Arguments {
     /// Give numbers to the files that `lab deposits` lists as set aside.
     #[arg(long, conflicts_with_all = ["deposit", "keep"])]
     adopt: bool,
+    /// Answers the lab, if it finds spectra of this withdrawn deposit in those files: publish them again.
+    #[arg(long, value_name = "NUMBER", value_delimiter = ',', requires = "adopt")]
+    revive: Vec<u32>,
     /// The machine that this node replaces, and any that was taken out of its `peers`, is stopped for
     /// good. The lab then confirms changes without waiting until they are shut out.
     #[arg(long, conflicts_with_all = ["deposit", "keep", "accept_loss", "adopt"])]
@@ -32,7 +35,8 @@ fn digest(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { deposit, keep, accept_loss, adopt, old_machine_is_stopped, lab } = arguments;
+    let Arguments { deposit, keep, accept_loss, adopt, revive, old_machine_is_stopped, lab } =
+        arguments;
     let (runtime, lab) = lab.connect()?;
     if old_machine_is_stopped {
         let api::StoppedMachines { lab, nodes } = runtime.block_on(lab.forget_old_machines())?;
@@ -44,11 +48,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let Some((deposit, keep)) = deposit.zip(keep) else {
         // The order comes first, so that no new deposit gets ahead of the files.
-        let mut adoption = adopt.then(|| runtime.block_on(lab.adopt()));
+        let mut adoption = adopt.then(|| runtime.block_on(lab.adopt(&revive)));
         if accept_loss {
             let api::AcceptedLoss { lab: name, lost } = runtime.block_on(lab.accept_loss())?;
             println!("{}", after_accepting(&name, lost));
-            adoption = adoption.map(|first| first.or_else(|_| runtime.block_on(lab.adopt())));
+            adoption =
+                adoption.map(|first| first.or_else(|_| runtime.block_on(lab.adopt(&revive))));
         }
         adoption.transpose()?.into_iter().for_each(print_adoption);
         return Ok(ExitCode::SUCCESS);

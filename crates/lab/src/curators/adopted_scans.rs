@@ -1,0 +1,66 @@
+//! An adoption brings no withdrawn scan back unasked, just as an upload does not.
+
+use std::collections::BTreeSet;
+
+use library::Likeness;
+
+use super::comparing::sample_reader;
+use super::context::CuratorApi;
+use super::error::DepositError;
+use crate::machine::{Refusal, Request};
+use crate::replication::withdrawn_hashes::gather;
+
+const MAX_FILES_SHOWN: usize = 20;
+
+/// Fails with a question if a file that is set aside has scans of a withdrawn deposit which
+/// `revive` does not name.
+pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), DepositError> {
+    let (driver, storage) = (api.driver.clone(), api.driver.storage());
+    driver.request(Request::CatchUp).await?;
+    let (files, withdrawn) = driver.query(|machine| {
+        let files = machine.set_aside().filter(|it| !machine.is_withdrawn(it));
+        let numbered = |it| (it, machine.record_of(&it).map_or(0, |record| record.number));
+        let withdrawn = machine.withdrawn_files().into_iter().map(numbered);
+        let withdrawn = withdrawn.filter(|(_, number)| !revive.contains(number));
+        (Vec::from_iter(files.copied()), Vec::from_iter(withdrawn))
+    });
+    if files.is_empty() || withdrawn.is_empty() {
+        return Ok(());
+    }
+    let digests = withdrawn.iter().map(|(digest, _)| *digest).collect();
+    gather(storage, driver.peers(), digests, true).await?.ok_or(Refusal::NoPeer)?;
+
+    let from_log = sample_reader(driver);
+    // The index keeps the files' hashes, so a retry goes on where a long look has stopped.
+    let looking = storage.blocking(move |disk| {
+        let with_reading = |digest| Some((digest, disk.library.reading_of(&digest)?.entries));
+        let files = Vec::from_iter(files.into_iter().filter_map(with_reading));
+        let (mut copies, mut numbers) = (BTreeSet::new(), BTreeSet::new());
+        for (digest, number) in withdrawn.iter().filter(|it| disk.withdrawn_hashes.has(&it.0)) {
+            let hashes = disk.withdrawn_hashes.read(digest)?;
+            for (file, likeness) in disk.held_index.compare(&files, &from_log, &hashes, &[])? {
+                if likeness == Likeness::Scans {
+                    copies.insert(file);
+                    numbers.insert(*number);
+                }
+            }
+        }
+        Ok::<_, library::Error>((copies, numbers))
+    });
+    let (copies, numbers) = looking.await?;
+    if copies.is_empty() {
+        return Ok(());
+    }
+    let listed = |all: &BTreeSet<u32>| Vec::from_iter(all.iter().map(u32::to_string)).join(",");
+    let all = listed(&numbers.iter().chain(revive).copied().collect());
+    let shown =
+        Vec::from_iter(copies.iter().take(MAX_FILES_SHOWN).map(|it| library::hex(it))).join(", ");
+    let words = format!(
+        "no file was adopted, since spectra of the withdrawn deposit {} are in {} of them: {shown}. \
+         Erase each with `spectramesh withdraw DIGEST`. To publish them all the same, add \
+         --revive {all} (revive={all})",
+        listed(&numbers),
+        copies.len()
+    );
+    Err(DepositError::AdoptsWithdrawn(words))
+}
