@@ -83,9 +83,20 @@ pub fn file_name(file: usize) -> String {
 
 /// One attempt. A receipt goes on record.
 async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), String> {
+    send_with(stage, lab, node, file, "").await
+}
+
+/// The `parameters` each begin with `&`.
+async fn send_with(
+    stage: &Stage,
+    lab: &Lab,
+    node: usize,
+    file: usize,
+    parameters: &str,
+) -> Result<(), String> {
     let spectra = u64::from(stage.history().files[file].content.spectra());
     let (name, body) = (file_name(file), contents(stage, file).await);
-    let text = match stage.curator(lab).deposit(node, &name, body).await {
+    let text = match stage.curator(lab).deposit(node, &(name.clone() + parameters), body).await {
         Ok(receipt) if receipt.lab == lab.listed.name && receipt.spectra == spectra => {
             stage.history().files[file].receipts.push((stage.now(), receipt.deposit));
             return Ok(());
@@ -102,9 +113,13 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), 
     Err(text)
 }
 
-/// Learns the number that a file has after a loss. A lab that refuses it as withdrawn still lists it.
+/// Learns the number that a file has after a loss. A lab that refuses it as withdrawn still lists it,
+/// unless only its hashes are left. It is then revived, so that its withdrawal can be repeated too.
 pub async fn deposit_again(stage: &Stage, lab: &Lab, file: usize) -> Result<(), String> {
     let Err(refusal) = send(stage, lab, 0, file).await else { return Ok(()) };
+    if stage.history().is_withdrawn(file) && refusal.contains("(revive=0)") {
+        return send_with(stage, lab, 0, file, "&revive=0").await;
+    }
     let digest = digest(stage, file).await;
     let records = stage.curator(lab).list(0).await.into_iter().flat_map(|list| list.deposits);
     let mut withdrawn = records.filter(|record| record.withdrawn);
