@@ -31,6 +31,7 @@ These were judged by reading. A plain upload sends only the first count, so it w
 
 The plan had corrections raise the counter too. But every deposit with a context writes that once more when two nodes have it, so that needed a second kind of write. It would also have missed a successor which a restore had hidden from the correction.
 So one standing rule of inheritance stays: an unpublished replacement takes a higher confirmed version from its predecessor.
+A correction outranks the predecessor's version only until that is withdrawn. Nodes erase it at different times, and in the simulation a failed write that built on it undid a later, confirmed one.
 
 ## How a record says that it decides
 

@@ -49,10 +49,14 @@ pub fn choose(
     }
 }
 
-/// The highest version that the deposit has, or that a node may still have it inherit.
+/// The highest version that the deposit has, or that it may still inherit.
+///
+/// That of a withdrawn deposit is no basis. Other nodes may have erased it, and would then confirm a
+/// lower version than a failed write has left here.
 pub fn to_outrank(digest: Digest, inventory: &Inventory) -> ContextVersion {
-    let old =
-        inventory.ledger().record_of(&digest).and_then(|it| inventory.chains().taken_over_by(it));
-    let both = old.map(|it| it.digest).into_iter().chain([digest]);
-    both.filter_map(|it| inventory.ledger().contexts().known(&it)).max().unwrap_or_default()
+    let ledger = inventory.ledger();
+    let old = ledger.record_of(&digest).and_then(|it| inventory.chains().taken_over_by(it));
+    let old = old.map(|it| it.digest).filter(|it| !ledger.is_withdrawn(it));
+    let both = old.into_iter().chain([digest]);
+    both.filter_map(|it| ledger.contexts().known(&it)).max().unwrap_or_default()
 }
