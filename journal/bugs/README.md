@@ -16,7 +16,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
-| W224 | [Adopting a replacement withdraws its old deposit, and the commands do not say so](W224-adoption-withdraws-a-deposit-unannounced.md) |
 | W223, W226 | [A busy lab of several nodes refuses sound uploads around replacements](W223-needless-refusals-around-replacements.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
@@ -80,6 +79,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |
 | G50 | [An upload that is refused gives its context to another reading of the same files](G50-refused-upload-gives-its-context-away.md) |
+| W224 | [Adopting a replacement withdraws its old deposit, and the commands do not say so](W224-adoption-withdraws-a-deposit-unannounced.md) |
 | W221 | [A replacement could not be undone](W221-replacement-cannot-be-undone.md) |
 | G38 | [A damaged ledger and a restored directory can erase a replacement that has a receipt](G38-damaged-ledger-and-restore-erase-a-replacement.md) |
 | G31 | [Every replacement is searched beside its old reading for a moment, and for seconds if a fault meets it](G31-replacement-is-searched-beside-its-old-reading.md) |

@@ -10,7 +10,7 @@ A withdrawn deposit kept one coarse hash in 32. A part of under about a hundred 
 
 ## Fix
 
-A withdrawn deposit keeps every coarse hash. An adoption looks those up among the files that are set aside, and needs `--revive` like an upload (`curators/adopted_scans.rs`).
+A withdrawn deposit keeps every coarse hash. An adoption looks those up among the files that are set aside, and needs `--revive` like an upload (`curators/adoption_questions.rs`).
 
 ## Tests
 

@@ -1,18 +1,16 @@
 # W224: Adopting a replacement withdraws its old deposit, and the commands do not say so
 
-A tester found it on real processes. It is open, and no fix has been tried.
+A tester found it on real processes. No release has it.
 
-## How it shows
+A crash left a replacement without a number. `lab deposits` listed its file as set aside, and advised `lab settle --adopt`. That published it, and withdrew and erased the deposit that it named.
+The curator had once asked for the replacement, but may have abandoned it as wrong.
 
-A crash leaves a replacement without a number. `lab deposits` lists its file as set aside, like any other, and advises `lab settle --adopt`. That publishes it, and withdraws and erases the deposit that it names.
-Neither command mentions that deposit. The curator once asked for the replacement, but may have abandoned it as wrong.
+## Fix
 
-The adopted file also gets the old deposit's context, since the one that came with the upload was never saved. Repeating the upload then only warns of another context.
+An adoption numbers no file until `--replace` names each deposit that it would withdraw (`lab/curators/adoption_questions.rs`). The refusal also says that the file would get the old deposit's context, since its own was never saved.
 
-## Cause
-
-The list of files that are set aside has no field for the deposit that a file replaces, and an adoption's reply has none either.
+The question comes just before the order, so it misses a file that is set aside between the two.
 
 ## Tests
 
-The probe `adoption_withdraws_a_deposit_unannounced` is expected to fail.
+The probe `adoption_withdraws_a_deposit_unannounced`.

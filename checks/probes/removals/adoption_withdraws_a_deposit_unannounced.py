@@ -1,8 +1,7 @@
 """W224. withdrawal.md: a withdrawal is for good.
 
-A crash leaves a replacement without a number. `lab deposits` lists its file as set aside, and advises `lab settle --adopt`. If that withdraws the
-old deposit, the list or the command must say so. With `control` the file replaces nothing."""
-import re
+A crash leaves a replacement without a number. `lab deposits` lists its file as set aside, and advises `lab settle --adopt`. That must leave the
+old deposit alone until `--replace` names it. With `control` the file replaces nothing."""
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,7 +22,14 @@ with staged("--labs", 1) as mesh, ThreadPoolExecutor() as pool:
     for each in [*replicas, node]:
         start(mesh, each)
     all_well([node], 60)
-    said = "".join(mesh.run("lab", *words, "--lab", "lab-0000").stdout for words in (["deposits"], ["settle", "--adopt"]))
-    print(said)
-    need("the file is adopted", "Set aside" in said and within(20, lambda: len(listed(mesh)) == 2))
-    sys.exit(within(5, lambda: listed(mesh)[0]["withdrawn"]) and not re.search("replac|withdr", said))
+    need("the file is set aside", "Set aside" in mesh.run("lab", "deposits", "--lab", "lab-0000").stdout)
+    adopt = ["lab", "settle", "--adopt", "--lab", "lab-0000"]
+    for flags in [], ["--replace=7"]:
+        said = mesh.run(*adopt, *flags)
+        print(said.stdout, said.stderr)
+        if "control" in sys.argv:
+            sys.exit(not within(20, lambda: [it["withdrawn"] for it in listed(mesh)] == [False, False]))
+        if "add --replace=1" not in said.stderr or [it["withdrawn"] for it in listed(mesh)] != [False]:
+            sys.exit(1)
+    mesh.run(*adopt, "--replace=1")
+    sys.exit(not within(20, lambda: [it["withdrawn"] for it in listed(mesh)] == [True, False]))

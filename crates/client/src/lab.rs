@@ -227,11 +227,13 @@ impl Lab {
     }
 
     /// Has the files numbered that are set aside at the node. They may have scans of the withdrawn
-    /// deposits in `revive`.
-    pub async fn adopt(&self, revive: &[u32]) -> Result<api::AdoptedFiles, Error> {
-        let numbers = Vec::from_iter(revive.iter().map(u32::to_string)).join(",");
-        let query = if revive.is_empty() { "" } else { "?revive=" };
-        self.ask(&Method::POST, &format!("/v1/adoptions{query}{numbers}")).await
+    /// deposits in `revive`, and withdraw those in `replace`.
+    pub async fn adopt(&self, revive: &[u32], replace: &[u32]) -> Result<api::AdoptedFiles, Error> {
+        let listed = |all: &[u32]| Vec::from_iter(all.iter().map(u32::to_string)).join(",");
+        let given = [("revive", revive), ("replace", replace)].into_iter();
+        let given = given.filter(|(_, numbers)| !numbers.is_empty());
+        let query = Vec::from_iter(given.map(|(name, all)| format!("{name}={}", listed(all))));
+        self.ask(&Method::POST, &format!("/v1/adoptions?{}", query.join("&"))).await
     }
 
     /// Says that the machines which the node replaces, or no longer lists as peers, are stopped.

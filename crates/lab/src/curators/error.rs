@@ -27,7 +27,7 @@ pub enum DepositError {
     #[error("{0}")]
     Asks(String, Question),
     #[error("{0}")]
-    AdoptsWithdrawn(String),
+    AdoptionAsks(String),
     #[error(
         "these files are deposit {0}, which was withdrawn or retired. To publish them all the \
          same, as they are read now and under a new number, add --replace={0} (replace={0})"
@@ -151,7 +151,7 @@ impl From<DepositError> for Problem {
             | DepositError::OldOneKept(_)
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }
-            | DepositError::AdoptsWithdrawn(_)
+            | DepositError::AdoptionAsks(_)
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother
             | DepositError::Hashing(_)

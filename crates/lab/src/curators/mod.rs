@@ -1,6 +1,6 @@
 //! The HTTP API for a lab's curators: deposits, removals, the policy and who searched.
 
-mod adopted_scans;
+mod adoption_questions;
 pub mod bare_numbers;
 mod block_spread;
 mod comparing;

@@ -9,7 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 
-use super::adopted_scans::refuse_revival;
+use super::adoption_questions::{refuse_replacement, refuse_revival};
 use super::context::CuratorApi;
 use super::deposits::numbers_in;
 use crate::chores::losses::LossWatch;
@@ -33,6 +33,7 @@ pub async fn settle(
 #[serde(deny_unknown_fields)]
 pub struct AdoptionParameters {
     revive: Option<String>,
+    replace: Option<String>,
 }
 
 pub async fn adopt(
@@ -43,7 +44,13 @@ pub async fn adopt(
     api.authorize(&headers)?;
     let parameters = parameters.map_err(|error| Problem::bad_request(error.body_text()))?;
     let revive = numbers_in("revive", &parameters.revive)?;
-    api.driver.storage().unless_hung(0, refuse_revival(&api, &revive)).await??;
+    let replace = numbers_in("replace", &parameters.replace)?;
+    let asking = async {
+        api.driver.request(Request::CatchUp).await?;
+        refuse_revival(&api, &revive).await?;
+        refuse_replacement(&api, &replace).await
+    };
+    api.driver.storage().unless_hung(0, asking).await??;
     match api.driver.storage().unless_hung(0, api.driver.request(Request::Adopt)).await? {
         Ok(Response::Adopted(mut deposits)) => {
             deposits.sort_unstable();

@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Answers the lab, if it finds spectra of this withdrawn deposit in those files: publish them again.
     #[arg(long, value_name = "NUMBER", value_delimiter = ',', requires = "adopt")]
     revive: Vec<u32>,
+    /// Answers the lab, if one of those files would replace this deposit: withdraw it for good.
+    #[arg(long, value_name = "NUMBER", value_delimiter = ',', requires = "adopt")]
+    replace: Vec<u32>,
     /// The machine that this node replaces, and any that was taken out of its `peers`, is stopped for
     /// good. The lab then confirms changes without waiting until they are shut out.
     #[arg(long, conflicts_with_all = ["deposit", "keep", "accept_loss", "adopt"])]
@@ -35,8 +38,16 @@ fn digest(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { deposit, keep, accept_loss, adopt, revive, old_machine_is_stopped, lab } =
-        arguments;
+    let Arguments {
+        deposit,
+        keep,
+        accept_loss,
+        adopt,
+        revive,
+        replace,
+        old_machine_is_stopped,
+        lab,
+    } = arguments;
     let (runtime, lab) = lab.connect()?;
     if old_machine_is_stopped {
         let api::StoppedMachines { lab, nodes } = runtime.block_on(lab.forget_old_machines())?;
@@ -48,12 +59,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let Some((deposit, keep)) = deposit.zip(keep) else {
         // The order comes first, so that no new deposit gets ahead of the files.
-        let mut adoption = adopt.then(|| runtime.block_on(lab.adopt(&revive)));
+        let order = || runtime.block_on(lab.adopt(&revive, &replace));
+        let mut adoption = adopt.then(order);
         if accept_loss {
             let api::AcceptedLoss { lab: name, lost } = runtime.block_on(lab.accept_loss())?;
             println!("{}", after_accepting(&name, lost));
-            adoption =
-                adoption.map(|first| first.or_else(|_| runtime.block_on(lab.adopt(&revive))));
+            adoption = adoption.map(|first| first.or_else(|_| order()));
         }
         adoption.transpose()?.into_iter().for_each(print_adoption);
         return Ok(ExitCode::SUCCESS);

@@ -1,13 +1,13 @@
-//! An adoption brings no withdrawn scan back unasked, just as an upload does not.
+//! An adoption brings no withdrawn scan back and withdraws no deposit, unless its curator says so.
 
 use std::collections::BTreeSet;
 
-use library::Likeness;
+use library::{Digest, Likeness};
 
 use super::comparing::sample_reader;
 use super::context::CuratorApi;
 use super::error::DepositError;
-use crate::machine::{Refusal, Request};
+use crate::machine::Refusal;
 use crate::replication::withdrawn_hashes::gather;
 
 const MAX_FILES_SHOWN: usize = 20;
@@ -16,7 +16,6 @@ const MAX_FILES_SHOWN: usize = 20;
 /// `revive` does not name.
 pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), DepositError> {
     let (driver, storage) = (api.driver.clone(), api.driver.storage());
-    driver.request(Request::CatchUp).await?;
     let (files, withdrawn) = driver.query(|machine| {
         let files = machine.set_aside().filter(|it| !machine.is_withdrawn(it));
         let numbered = |it| (it, machine.record_of(&it).map_or(0, |record| record.number));
@@ -51,10 +50,8 @@ pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), Depo
     if copies.is_empty() {
         return Ok(());
     }
-    let listed = |all: &BTreeSet<u32>| Vec::from_iter(all.iter().map(u32::to_string)).join(",");
     let all = listed(&numbers.iter().chain(revive).copied().collect());
-    let shown =
-        Vec::from_iter(copies.iter().take(MAX_FILES_SHOWN).map(|it| library::hex(it))).join(", ");
+    let shown = shown(&copies);
     let words = format!(
         "no file was adopted, since spectra of the withdrawn deposit {} are in {} of them: {shown}. \
          Erase each with `spectramesh withdraw DIGEST`. To publish them all the same, add \
@@ -62,5 +59,44 @@ pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), Depo
         listed(&numbers),
         copies.len()
     );
-    Err(DepositError::AdoptsWithdrawn(words))
+    Err(DepositError::AdoptionAsks(words))
+}
+
+/// Fails with a question if a file that is set aside would replace a deposit which `replace` does
+/// not name. Its sender got no receipt, and may have given it up.
+pub async fn refuse_replacement(api: &CuratorApi, replace: &[u32]) -> Result<(), DepositError> {
+    let files = api.driver.query(|machine| Vec::from_iter(machine.set_aside().copied()));
+    let reading = api.driver.storage().blocking(move |disk| {
+        let with_reading = |digest| Some((digest, disk.library.reading_of(&digest)?));
+        Ok::<_, library::Error>(Vec::from_iter(files.into_iter().filter_map(with_reading)))
+    });
+    let files = reading.await?;
+    let (replacements, numbers): (BTreeSet<_>, BTreeSet<_>) = api.driver.query(|machine| {
+        let unasked = |&(file, provenance)| {
+            let old = machine.replaced_by_upload(file, provenance)?;
+            let is_gone = machine.is_withdrawn(&old.digest) || machine.is_withdrawn(&file);
+            (!is_gone && !replace.contains(&old.number)).then_some((file, old.number))
+        };
+        files.iter().filter_map(unasked).unzip()
+    });
+    if replacements.is_empty() {
+        return Ok(());
+    }
+    let all = listed(&numbers.iter().chain(replace).copied().collect());
+    Err(DepositError::AdoptionAsks(format!(
+        "no file was adopted, since {} of them would replace deposit {}, and withdraw that for \
+         good: {}. Erase each with `spectramesh withdraw DIGEST`, or send it again with its context. \
+         To adopt them with the old deposit's context, add --replace={all} (replace={all})",
+        replacements.len(),
+        listed(&numbers),
+        shown(&replacements)
+    )))
+}
+
+fn listed(numbers: &BTreeSet<u32>) -> String {
+    Vec::from_iter(numbers.iter().map(u32::to_string)).join(",")
+}
+
+fn shown(files: &BTreeSet<Digest>) -> String {
+    Vec::from_iter(files.iter().take(MAX_FILES_SHOWN).map(|it| library::hex(it))).join(", ")
 }
