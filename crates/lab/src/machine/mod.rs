@@ -433,7 +433,7 @@ impl LabMachine {
         self.services.refuse_replacing()
     }
 
-    /// See [`Chains::link_to`](chains::Chains::link_to).
+    /// See `Chains::link_to`.
     pub fn link_to(
         &self,
         new: Digest,
