@@ -273,8 +273,10 @@ impl Uploading {
             (to_compare(self.upload.sender, inventory)?, LedgerState::of(services));
         // A read that has ended is part of this judgement.
         self.read.take_if(|it| services.reconciler.outcome(it.0, it.1, turn) == Some(Ok(())));
-        // Two files that have both been staged must not wait for each other.
-        let all = match self.staged.is_some() && services.has_commits() {
+        // Two files that have both been staged must not wait for each other, nor a replacement for the
+        // loser of an earlier race. The directory commits only one of them.
+        let is_named = matches!(self.upload.answer.replace, Some(api::Replace::Deposit(_)));
+        let all = match (self.staged.is_some() || is_named) && services.has_commits() {
             true => all.without_unnumbered(),
             false => all,
         };
