@@ -59,6 +59,12 @@ If the directory and all the disks go back and then forward again, both historie
 | A withdrawal that a replacement had overtaken was refused, and recorded all the same | The promise check saw 13 short spells with neither reading, which the simulation had excused. The directory now leaves it to the publication |
 | An unnumbered file of the same sources was finished before the next upload was judged | It would have appeared without its context. It is now erased, once no request can be at work on it |
 
+## What it gave
+
+Of 60,000 new schedules, none lost, revived or doubled a deposit, and [six failed otherwise](bugs/W131-rare-schedules-do-not-recover.md). We had aimed at a million.
+
+We had also expected much less code. The lab lost 1,790 lines and gained 1,651, since the replacements of earlier releases must still be understood. The typed marks then added 318.
+
 ## Typed marks
 
 0.4.0 kept its marks among the withdrawn files, as digests that no file has. The ledger now has them apart, as an `enum` (`lab/machine/marks/`), and from level 17 its file has a line such as `mark closed 7f…` for each. A node rewrites its file once when it reaches that level.

@@ -16,6 +16,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
+| W131 | [A few schedules with replacements do not end at rest](W131-rare-schedules-do-not-recover.md) |
 | W223, W226 | [A busy lab of several nodes refuses sound uploads around replacements](W223-needless-refusals-around-replacements.md) |
 | K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
