@@ -65,6 +65,7 @@ def test_a_slip_costs_no_result(tab, tmp_path):
     tab.click("#paste summary")
     tab.click("#with-isotopes")
     expect(tab.locator("#run-settings")).to_contain_text("isotope errors 0, 1, 2")
+    expect(tab.locator("#status")).to_be_visible()  # While it is hidden, it still has the first search's text.
     expect(tab.locator("#status")).to_have_text("Complete: 4 of 4 labs")
     for slip in ("human", "organsim=human"):
         tab.fill("[name=where]", slip)
