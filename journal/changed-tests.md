@@ -775,3 +775,21 @@ A tester who had written none of it read each change.
 | `withdrawing_a_rival_advises_erasing_the_other`, and two unit tests | Deleted | Accepted. A loser gets no number, and a scene keeps the rivals of earlier releases |
 | `half_done_replacements_are_upgraded` | It looks under `set_aside` | Accepted. It no longer asks which deposit the file replaces, which is [W224](bugs/W224-adoption-withdraws-a-deposit-unannounced.md) |
 | `two_replacements_get_receipts` | It repeats a plain deposit after a 503 | As strict about G41. **The retry hid [W223](bugs/W223-needless-refusals-around-replacements.md),** which has its own probe now |
+
+## The other redesigns after 0.4.0
+
+Each verdict is by somebody who had not written the change. Most changes follow a rule of behaviour that changed on purpose.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| Of copies, in `custody/`, `operating/`, the watcher and seven probes | A part of a live deposit is asked about, a withdrawn scan needs `revive`, and tests that reused one scan have several | As strict. The race across two nodes had been dropped, and is back. **The test of new heights lost its accepting control** |
+| Of unnumbered files, the tip and the sealing keys | The client retries where the lab used to finish an upload. A restore of a whole machine deletes the tip too | Accepted. The simulation allows 15 s more after an adoption with a lost context, and no longer counts a loss that a tip has shown |
+| Of moves, and of P55, P61 and K34 | A change may be refused until the old machine is shut out | As strict |
+| The probe of V10 | The sheet may fail loudly, and the token stays dead | **Weaker,** and accepted |
+| The thin-line probes of V9 and K93, and the audit's grants | They ran at the newest level, and always passed `--lift` | **Rejected, and mended** |
+| `under_one_in_a_hundred_true_matches_is_left_out` | 1% of all labels became 1.25%, and 0.25% of those without the motif NG | **Looser in total,** and accepted: 53 of the 62 that are left out have NG, and are probably deamidated |
+| Of `policy block`, USIs and the page's saved answers | `--ahead`, public collections, and a result that outlasts a reload | As strict |
+| 24 probes that ran 0.3.0 beside a newer release | Deleted. Three new probes show the refusals with the real binary | Only their list was checked |
+
+**Nobody else has read these:** the probes of old data, which now stop the mesh before they upgrade it; the Rust tests that went with the guards for 0.3.0; the deletions in `verdict/tests.rs`, and those of resealing;
+the new staging of S0's probes, of three probes of `peers` and of the probes that CI's first runs found unstaged; and the stricter forms of T4, T6 and T8.
