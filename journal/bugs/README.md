@@ -40,6 +40,13 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1333 | [A lab of three whose peers get no CPU is `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
+| W230 | [A node that reaches the directory but no peer answers a blocked researcher](W230-node-without-peers-ignores-a-noted-block.md) |
+| W231 | [A USI with a placeholder for its collection takes a run's name out of the lab](W231-placeholder-usi-names-a-private-run.md) |
+| W232 | [`identify --variants` calls peptides of the background confident variants](W232-variants-ignore-the-background.md) |
+| W233 | [The web page does not warn of a DIA run](W233-page-is-silent-about-a-dia-run.md) |
+| W234 | [A library's q-value with a decimal comma passes the cut](W234-q-value-with-a-comma-passes-the-cut.md) |
+| W235 | [A DDA run with windows over 4.5 m/z is called DIA](W235-wide-dda-window-is-called-dia.md) |
+| W236 | [The checksums of a Parquet file's pages are not checked](W236-parquet-checksums-are-not-checked.md) |
 | W191 | [Stored entries that name no peptide can crowd a match out of the ten hits](W191-nameless-entries-crowd-matches-out.md) |
 | K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |

@@ -22,3 +22,9 @@ def mzml(spectra, id_format):
     return f"""<?xml version="1.0" encoding="UTF-8"?>\n<mzML xmlns="http://psi.hupo.org/ms/mzml" version="1.1.0"><fileDescription><fileContent/>
 <sourceFileList count="1"><sourceFile id="s" name="s" location="file:///"><cvParam cvRef="MS" accession="MS:{id_format}"/></sourceFile></sourceFileList>
 </fileDescription><run id="r"><spectrumList count="{len(spectra)}">\n{body}</spectrumList></run></mzML>\n"""
+
+
+def isolated(run, width):
+    """Gives each precursor of `run` an isolation window of that many m/z."""
+    offsets = "".join(f'<cvParam cvRef="MS" accession="MS:{it}" value="{width / 2}"/>' for it in (1000828, 1000829))
+    return run.replace("<precursor>", f"<precursor><isolationWindow>{offsets}</isolationWindow>")

@@ -1,0 +1,19 @@
+# W236: The checksums of a Parquet file's pages are not checked
+
+It is open.
+
+## How it shows
+
+One bit has flipped in a page that has a checksum. The library is read with a wrong m/z, and `inspect` calls it whole. pyarrow refuses such a file if it is asked to verify checksums, which it writes only on request.
+
+## Cause
+
+`formats` builds the crate `parquet` without its feature `crc`.
+
+## Leads
+
+Turn that feature on.
+
+## Tests
+
+`parquet_page_with_a_wrong_checksum_is_read.py` is expected to fail, and its control to pass.
