@@ -1,6 +1,6 @@
 # K21: A small shift that few ions show passes for an isotope peak
 
-It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest [has no cure](../../docs/reference/inherent-limits.md#files).
+It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest is open.
 
 An engine takes a deamidation for an isotope peak, and states no difference in mass. Unless three sharp peaks showed the shift, the plain peptide was saved. That always happened to an ion trap's spectra, and with `--skip-ion-check`.
 So it did to a disulfide, and to `K[170]` without a calculated mass.

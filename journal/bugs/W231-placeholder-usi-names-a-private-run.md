@@ -1,6 +1,6 @@
 # W231: A USI with a placeholder for its collection takes a run's name out of the lab
 
-It is open.
+It is fixed.
 
 ## How it shows
 
@@ -11,10 +11,10 @@ An MGF has the title `mzspec:PXD000000:patient7:scan:1`, and every hit carries i
 
 `spectra/src/usi.rs` looks only at the first letters of the collection.
 
-## Leads
+## Fix
 
-Require digits after those letters, and not only zeros. An accession that is real, but not yet published, cannot be told from a public one without asking its repository, so that case needs `--no-usi`.
+A collection needs a number after its letters, and not only zeros. An accession that is real, but not yet published, cannot be told from a public one without asking its repository, so that case needs `--no-usi`.
 
 ## Tests
 
-`placeholder_usi_names_a_private_run.py` is expected to fail, and its control to pass.
+`placeholder_usi_names_a_private_run.py` failed before the fix.

@@ -1,6 +1,6 @@
 # W232: `identify --variants` calls peptides of the background confident variants
 
-It is open.
+It is fixed.
 
 ## How it shows
 
@@ -11,10 +11,10 @@ With the host's proteins in the file of `--fasta`, none is. These spectra are ge
 
 `cli/src/commands/identify/mod.rs` reads the background after the search for variants, and only for the protein groups.
 
-## Leads
+## Fix
 
-Take the background's peptides as rivals, as those of `--fasta` are for the column `fasta_peptide`. They need not be guessed from.
+The background's peptides are parents too, just as if they were in the file of `--fasta`.
 
 ## Tests
 
-`variants_ignore_the_background.py` is expected to fail, and its control to pass.
+`variants_ignore_the_background.py` failed before the fix.

@@ -1,6 +1,6 @@
 # W236: The checksums of a Parquet file's pages are not checked
 
-It is open.
+It is fixed.
 
 ## How it shows
 
@@ -10,10 +10,10 @@ One bit has flipped in a page that has a checksum. The library is read with a wr
 
 `formats` builds the crate `parquet` without its feature `crc`.
 
-## Leads
+## Fix
 
-Turn that feature on.
+That feature is on.
 
 ## Tests
 
-`parquet_page_with_a_wrong_checksum_is_read.py` is expected to fail, and its control to pass.
+`parquet_page_with_a_wrong_checksum_is_read.py` failed before the fix.

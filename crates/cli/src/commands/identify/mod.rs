@@ -8,7 +8,7 @@ mod variants;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Read};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -133,7 +133,14 @@ impl Arguments {
         let Some(path) = &self.fasta else { return Ok(None) };
         let variants = self.variants.then(|| {
             let request = identify::shift_request(request).map_err(|it| anyhow!(it.detail))?;
-            let parents = identify::Parents::read(open_fasta(path, "--fasta")?)
+            // A peptide of the background is no variant of another, so it competes as a parent.
+            let mut proteins = open_fasta(path, "--fasta")?;
+            if let Some(background) = &self.background {
+                proteins = Box::new(
+                    proteins.chain(&b"\n"[..]).chain(open_fasta(background, "--background")?),
+                );
+            }
+            let parents = identify::Parents::read(proteins)
                 .with_context(|| format!("cannot use {} for --variants", path.display()))?;
             anyhow::Ok(VariantPlan { parents: Arc::new(parents), plan: self.run.plan(request) })
         });
@@ -161,7 +168,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
     let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
-    let read_twice = arguments.fasta.iter().filter(|_| arguments.variants);
+    let read_twice =
+        arguments.fasta.iter().chain(&arguments.background).filter(|_| arguments.variants);
     for path in settings.files.iter().chain(read_twice) {
         ensure!(
             !fs::metadata(path).is_ok_and(|it| !it.is_file() && !it.is_dir()),

@@ -37,7 +37,7 @@ fn a_researcher_queues_no_more_than_is_left_for_others() {
 fn a_job_whose_hits_outgrow_the_memory_is_refused_once_and_gives_all_back() {
     let (index, source) = (Index::in_memory(), World::new(1).lab(0, LabProfile::default()));
     let mut builder = index.builder();
-    let usi = || Some(format!("{:u<600}", "mzspec:PXD"));
+    let usi = || Some(format!("{:u<600}", "mzspec:PXD1:"));
     (0..2_000).for_each(|n| builder.push(&Entry { usi: usi(), ..source.entry(1, n) }));
     index.install(1, [1; 32], builder.finish().unwrap()).unwrap();
     let (context, replies) = serve(&index);
