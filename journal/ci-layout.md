@@ -55,6 +55,7 @@ We did not lower their autogroups' weight: on a machine that others use, they wo
 | All 1,068 jobs, with warm builds and real data | 675 s | 8,730 s | All passed, both floors too |
 | A fresh clone of a later commit, without real data | 1,402 s | 16,490 s | 18 probes were left out aloud. 12 jobs failed, on changes of that hour |
 | A fresh clone of a still later one, with real data | 1,420 s | 17,250 s | 19 jobs failed. Most failures came from changes of that hour. Three probes failed by chance: one slept where it could wait, and two raced with files that a node still wrote. They are mended |
+| The last changes, with dependencies built before | 870 s, but for a failing `chaos` that waited out its limits | | The upgrade ended last. It had waited two minutes for sets whose simulations were overdue, while free sets were filled again. Overdue jobs no longer count as about to end |
 | 90 probes of CI on 0.3.0, on four cores, in the old layout | 500 s | | 47 failed, 32 passed, 10 were not staged, and one showed its open bug |
 | The same in the new layout | 237 s | 215 s | The same verdict for each of the 90 |
 

@@ -42,9 +42,13 @@ class Cores:
                     self.tenants[number][job] = now + job.usual_seconds
                 yield job, sorted(core for number in chosen for core in self.sets[number])
             elif self.is_alone(job):
-                empty_at = {number: max(jobs.values(), default=now) for number, jobs in enumerate(self.tenants) if number not in kept_from}
+                empty_at = {number: self.empty_at(number, now) for number in range(len(self.sets)) if number not in kept_from}
                 soonest = sorted(empty_at, key=empty_at.__getitem__)[:count]
                 kept_from |= {number: empty_at[soonest[-1]] for number in soonest}
+
+    def empty_at(self, number: int, now: float) -> float:
+        """A job that is overdue is expected to run for as long again as it has overrun."""
+        return now + max((abs(end - now) for end in self.tenants[number].values()), default=0)
 
     def release(self, job: Job) -> None:
         for jobs in self.tenants:

@@ -109,6 +109,11 @@ class Sharing(unittest.TestCase):
         self.admit(cores, job("running", seconds=20))
         self.assertEqual(self.admit(cores, job("wide", places=SET), job("long", seconds=30), job("short", seconds=5), now=10).keys(), {"short"})
 
+    def test_free_sets_are_kept_before_those_whose_jobs_are_overdue(self):
+        cores, overdue, late = Cores(list(range(12))), job("overdue", places=SET, seconds=10), job("late", places=SET, seconds=20)
+        self.admit(cores, overdue, late)
+        self.assertFalse(self.admit(cores, job("wide", places=2 * SET), job("light", seconds=90), now=100))
+
     def test_a_small_machine_gives_a_wide_job_all_that_it_has(self):
         for count in (1, 2, 4, 7):
             cores = Cores(list(range(count)))
