@@ -35,8 +35,9 @@ pub const LINK_STEM: usize = 14;
 
 /// What a lab bars to call off the replacements with this link.
 pub fn closing_of(link: &ShortDigest) -> [u8; 32] {
-    let bar = [&b"\0\0\0\0line17:\0"[..], link, &[0; 4]].concat();
-    bar.try_into().expect("the three make 32 bytes")
+    let start = [&b"\0\0\0\0line17:\0"[..], link].concat();
+    let bar = [&start[..], blake3::hash(&start).as_bytes()].concat();
+    *bar.first_chunk().expect("the hash alone is so long")
 }
 
 impl State {

@@ -88,8 +88,10 @@ impl Mark {
     pub fn packed(self) -> Digest {
         let (name, bytes) = self.parts();
         let (_, prefix) = KINDS.iter().find(|it| it.0 == name).expect("each kind is listed");
-        let mut all = prefix.iter().chain(&bytes).copied();
-        std::array::from_fn(|_| all.next().unwrap_or(0))
+        let start = [&prefix[..], &bytes].concat();
+        // Peers compare the exclusive or of all marks, in which similar ones would cancel out.
+        let hash = blake3::hash(&start);
+        *[&start[..], hash.as_bytes()].concat().first_chunk().expect("the hash alone is so long")
     }
 
     /// Nothing for a file's digest. Any mark that it gives is packed as the same bytes again.
@@ -117,10 +119,21 @@ mod tests {
     }
 
     #[test]
+    fn similar_marks_do_not_cancel_out_in_the_sum_that_peers_compare() {
+        let link = |file, generation| directory::replacement_link(&[file; 32], generation);
+        let [one, other] = [link(1, 0), link(2, 0)];
+        let of_two = [Mark::Closed(one), Mark::Closed(other), Mark::Ended(one), Mark::Ended(other)];
+        for all in [of_two, [0, 1, 2, 3].map(|it| Mark::Closed(link(1, it)))] {
+            let packed = all.map(Mark::packed);
+            assert!((0..32).any(|at| packed.iter().fold(0, |sum, it| sum ^ it[at]) != 0));
+        }
+    }
+
+    #[test]
     fn the_directory_knows_a_closing_and_no_bytes_are_lost_that_merely_begin_like_one() {
         let mut packed = Mark::Closed([7; 16]).packed();
         assert_eq!(packed, directory::closing_of(&[7; 16]));
-        packed[31] = 1;
+        packed[31] ^= 1;
         assert_eq!(Mark::unpack(&packed).map(Mark::packed), Some(packed));
     }
 }
