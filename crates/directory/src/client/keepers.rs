@@ -77,8 +77,9 @@ impl DirectoryClient {
         self.ask_of_keepers(KeeperCall::Word(signed)).await.map(drop)
     }
 
-    /// It fails if the era is no longer the cursor's.
-    pub(crate) async fn awaited_to_save(&self, cursor: Cursor) -> Result<Awaited, DirectoryError> {
+    /// The keepers that a quorum still lacks to have saved all up to the cursor. It fails if the era
+    /// is no longer the cursor's.
+    pub async fn awaited_to_save(&self, cursor: Cursor) -> Result<Awaited, DirectoryError> {
         self.ask_of_keepers(KeeperCall::WhoHasSaved(cursor)).await
     }
 

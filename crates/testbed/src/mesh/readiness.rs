@@ -91,7 +91,8 @@ impl<'a> Readiness<'a> {
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
-    /// that covers all prefilled deposits. In a new mesh, every local keeper must have its seat too.
+    /// that covers all prefilled deposits. In a new mesh, every local keeper must have its seat too, and
+    /// most must have saved the panel.
     pub async fn lack(&mut self) -> Option<Lack> {
         let mut health_checks = Vec::new();
         for node in std::mem::take(&mut self.unheard) {
@@ -124,7 +125,17 @@ impl<'a> Readiness<'a> {
         let keepers =
             nodes.filter(|node| matches!(node.role, NodeRole::Gateway | NodeRole::Aggregator));
         let names = keepers.map(|node| node.name.clone()).collect();
-        let description = match self.mesh.directory().ok()?.unseated_among(names).await {
+        let directory = self.mesh.directory().ok()?;
+        let awaited = async {
+            match directory.unseated_among(names).await? {
+                // The first panel is written at once, and a keeper that has saved nothing opens no era.
+                none if none.is_empty() => {
+                    directory.awaited_to_save(directory.cursor().await?).await
+                }
+                unseated => Ok(unseated),
+            }
+        };
+        let description = match awaited.await {
             Ok(names) => format!("{} is not yet one of the directory's keepers", names.first()?),
             Err(error) => error.to_string(),
         };
