@@ -27,6 +27,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [python-on-rust.md](python-on-rust.md) | One reader and one client for the command and Python |
 | [page-on-rust.md](page-on-rust.md) | The web page runs the readers and the run client as WebAssembly |
 | [web-page.md](web-page.md) | A page that speaks of the whole run, and saves the commands' tables |
+| [checks-after-0.4.md](checks-after-0.4.md) | What was checked of the redesigns after 0.4.0, and what was not |
 | [page-in-everyday-use.md](page-in-everyday-use.md) | A result that outlasts a reload, and eleven other faults of the page |
 | [lookups.md](lookups.md) | Counting a peptide without trusting its mass, and following new deposits |
 | [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |

@@ -56,7 +56,7 @@ We did not lower their autogroups' weight: on a machine that others use, they wo
 | A fresh clone of a later commit, without real data | 1,402 s | 16,490 s | 18 probes were left out aloud. 12 jobs failed, on changes of that hour |
 | A fresh clone of a still later one, with real data | 1,420 s | 17,250 s | 19 jobs failed. Most failures came from changes of that hour. Three probes failed by chance: one slept where it could wait, and two raced with files that a node still wrote. They are mended |
 | The last changes, with dependencies built before | 870 s, but for a failing `chaos` that waited out its limits | | The upgrade ended last. It had waited two minutes for sets whose simulations were overdue, while free sets were filled again. Overdue jobs no longer count as about to end |
-| A fresh clone on idle cores | About 15 minutes | | The builds took 235 s. One test failed by chance: it killed a gateway and all replicas just after `up` had called the mesh ready. By its last status, the other keepers had seats and had saved nothing yet, so the directory waited for that gateway. `up` now waits until most have saved the panel. The cause is by reading |
+| A fresh clone on idle cores | 754 s | 15,240 s | The builds took 235 s. Two of 1,106 jobs failed by chance. Each took a gateway away and restarted the directory just after `up` had called the mesh ready, when the other keepers had seats and had saved nothing yet. `up` now waits until most have saved the panel. Of 32 runs of those two tests, 10 hung before that and none after |
 | 90 probes of CI on 0.3.0, on four cores, in the old layout | 500 s | | 47 failed, 32 passed, 10 were not staged, and one showed its open bug |
 | The same in the new layout | 237 s | 215 s | The same verdict for each of the 90 |
 
@@ -68,7 +68,7 @@ The 90 are a random sample of 509: 70 of those written after 0.3.0, and 20 of th
 - **By the longest chain it is about 11 minutes.** The release binary takes 4 minutes on idle cores, and the short check then takes 6 to 8.
 - **The scheduler, replayed with the recorded costs and that estimate, takes 847 to 882 s.** No test can begin in the first 4 minutes, and the tests then hold their places for 560 s.
 
-So 15 minutes hold with almost nothing to spare, and three such runs in a row have not been made. The next gains are a cheaper judgement in the short check, and a shorter chain of crates.
+The one run on idle cores took 754 s. Three passing runs in a row have not been made, nor one without real data. The next gains are a cheaper judgement in the short check, and a shorter chain of crates.
 The 135 probes under `[timed]` stay out, since each needs four cores alone, and together they need over 13 minutes of the whole machine.
 
 ## The probes that CI left out
