@@ -790,6 +790,7 @@ Each verdict is by somebody who had not written the change. Most changes follow 
 | `under_one_in_a_hundred_true_matches_is_left_out` | 1% of all labels became 1.25%, and 0.25% of those without the motif NG | **Looser in total,** and accepted: 53 of the 62 that are left out have NG, and are probably deamidated |
 | Of `policy block`, USIs and the page's saved answers | `--ahead`, public collections, and a result that outlasts a reload | As strict |
 | `chaos` | After a loss, its operator answers `revive=0` for a withdrawn file of which only the hashes are left, and withdraws it again | Accepted. The lab rightly refuses that file now, and the final checks are the same |
+| 99 probes that copy a node's folder | They leave out a draft that the node renames meanwhile. One could not be staged by that race | Staging only, and no second reader |
 | 24 probes that ran 0.3.0 beside a newer release | Deleted. Three new probes show the refusals with the real binary | Only their list was checked |
 
 **Nobody else has read these:** the probes of old data, which now stop the mesh before they upgrade it; the Rust tests that went with the guards for 0.3.0; the deletions in `verdict/tests.rs`, and those of resealing;

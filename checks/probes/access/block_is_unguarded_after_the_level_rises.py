@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import unstaged, until, within
@@ -18,7 +19,7 @@ with founded(OperatedMesh, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     mesh.stop("hill")
-    shutil.copytree(mesh.folder / "hill", mesh.folder / "copy")
+    copy_folder(mesh.folder / "hill", mesh.folder / "copy")
     mesh.start("hill")
     until("ada gets the hit", lambda: mesh.search([1])[2].get(1))
     until("the block", lambda: mesh.run("policy", "block", "ada", "--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]).returncode == 0)
@@ -26,7 +27,7 @@ with founded(OperatedMesh, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     time.sleep(65 if "control" in sys.argv else 20)
     mesh.stop("hill", how=signal.SIGKILL)
     shutil.rmtree(mesh.folder / "hill")
-    shutil.copytree(mesh.folder / "copy", mesh.folder / "hill")
+    copy_folder(mesh.folder / "copy", mesh.folder / "hill")
     mesh.start("hill")
     leak = within(10, lambda: mesh.search([1])[2].get(1), 0.2)
     print("the blocked researcher gets", mesh.search([1]))

@@ -1,8 +1,8 @@
 """P1 again. The invitations of hill and hill-2 are both written before either is used, and hill-2 joins without --peer. `join` must refuse that,
 or each machine takes itself for the whole lab, and a confirmed block does not hold. With `control`, the second is written after hill has joined."""
-import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import until, within
@@ -20,7 +20,7 @@ with founded(OperatedMesh) as mesh:
     print("join exits with", done.returncode, done.stderr.strip()[:120])
     if done.returncode:
         sys.exit(0)
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "hill-2/data/log")
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "hill-2/data/log")
     mesh.start("hill-2")
     mesh.until_healthy("hill-2")
     block = ["policy", "block", "ada", "--url", f"http://{mesh.http['hill-2']}", "--token", mesh.curators["hill-2"]]

@@ -1,8 +1,8 @@
 """ACCESS-4. A lab of one node gets two more, which list all others as peers. Nobody adds them to the `peers` of the first. They must not answer
 a researcher whose block the first has confirmed. With `control`, the first lists them."""
-import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import until
@@ -17,5 +17,5 @@ with founded(OperatedMesh) as mesh:
     mesh.deposit("hill", 1)
     until("the lab is searched", lambda: mesh.search([1])[2].get(1))
     mesh.stop("hill-2")
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "hill-2/data/log", dirs_exist_ok=True)
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "hill-2/data/log", dirs_exist_ok=True)
     sys.exit(leaks_after_a_block_at(mesh, "hill", "hill-2"))

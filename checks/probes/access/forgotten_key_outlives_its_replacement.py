@@ -1,8 +1,8 @@
 """ACCESS-4, BACKUP-5. A lab joined after the backup of the administrator's folder. It is down, and the replicas have restarted since. After a restore,
 it moves to a new machine with --replace. Once that is down too, the old machine must not answer for the lab. `control` restores nothing."""
-import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import until, within
@@ -19,7 +19,7 @@ with founded(OperatedMesh) as mesh:
         mesh.restore_admin_folder()
     mesh.invite("hill", replace=True)
     until("the new machine joins", lambda: mesh.try_to_join("hill", folder="new").returncode == 0)
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
     mesh.start("new")
     until("the new machine is searched", lambda: mesh.search([1])[2].get(1))
     mesh.stop("new")

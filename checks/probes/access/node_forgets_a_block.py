@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import config
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -25,7 +26,7 @@ def play(scene, size):
         until("the lab has a policy", lambda: mesh.run("policy", "budget", 5000, "--lab", "lab-0000").returncode == 0)
         until("the researcher gets the hit", lambda: gets_hit(0))
         time.sleep(2)
-        shutil.copytree(data, mesh.folder / "backup"), shutil.copy(policy, mesh.folder / "policy.backup")
+        copy_folder(data, mesh.folder / "backup"), shutil.copy(policy, mesh.folder / "policy.backup")
         if is_down := scene == "was_down" and not CONTROL:
             stop(mesh, node)
         status = mesh.run("policy", "block", mesh.layout["researchers"][0]["name"], "--lab", "lab-0000").returncode
@@ -34,7 +35,7 @@ def play(scene, size):
         time.sleep(5)
         stop(mesh, node, *peers)
         if scene.startswith("machine_is_restored") and not CONTROL:
-            shutil.rmtree(data), shutil.copytree(mesh.folder / "backup", data), shutil.copy(mesh.folder / "policy.backup", policy)
+            shutil.rmtree(data), copy_folder(mesh.folder / "backup", data), shutil.copy(mesh.folder / "policy.backup", policy)
         if scene == "only_the_keys_are_left" and not CONTROL:
             shutil.rmtree(data), policy.unlink()
         start(mesh, node)

@@ -5,6 +5,7 @@ The procedure now repeats it by serial number, and so does this probe."""
 import shutil, sys, time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, config_path, health, is_well
 from checks.harness.scene import crash, staged, start
 from checks.harness.users import admin
@@ -13,7 +14,7 @@ from checks.harness.verdict import unstaged, within
 with staged("--labs", 1) as mesh:
     replicas, backup = mesh.nodes("directory"), mesh.folder / "backup"
     all_well(replicas)
-    shutil.copytree(replicas[0]["data_dir"], backup)
+    copy_folder(replicas[0]["data_dir"], backup)
 
     # "Replacing a replica for good", to the letter.
     old = replicas[2]
@@ -35,7 +36,7 @@ with staged("--labs", 1) as mesh:
     for node in replicas:
         crash(mesh, node)
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(backup, node["data_dir"])
+        copy_folder(backup, node["data_dir"])
     for node in replicas:
         start(mesh, node)
     all_well(replicas)

@@ -9,6 +9,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.launcher import run
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
@@ -27,7 +28,7 @@ with founded(OperatedMesh) as mesh:
     mesh.admin("revoke-certificate", "hill")
     mesh.invite("hill")
     until("the new machine joins", lambda: mesh.try_to_join("hill", folder="new").returncode == 0)
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
     shutil.copy(mesh.folder / "hill/policy.toml", mesh.folder / "new")
     mesh.start("new")
     until("the old machine knows", lambda: "revoked" in str(mesh.at_lab("hill", "/healthz")))

@@ -2,11 +2,11 @@
 There it gets a receipt, and blocks bo with exit 0. Then the old machine wakes up. It must neither answer bo, nor (at a gateway that has not read
 the directory since) cover the lab without the deposit. With `control`, the administrator revokes the old key first.
 A cure may also refuse the second invitation until the old key is revoked."""
-import shutil
 import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -16,14 +16,14 @@ with founded(OperatedMesh) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     until("the lab is searched", lambda: all(mesh.search([1], gateway, bo)[2] == {1: [("hill", 1)]} for gateway in (0, 1)))
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "backup")
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "backup")
     mesh.running["hill"].send_signal(signal.SIGSTOP)
 
     if "control" in sys.argv[1:] or mesh.run("admin", "invite", "hill", "--leaf", mesh.leaves[0], "--leaf", mesh.leaves[1]).returncode:
         mesh.admin("revoke-certificate", "hill")
         mesh.invite("hill")
     need("the new machine joins", mesh.try_to_join("hill", folder="new").returncode == 0)
-    shutil.copytree(mesh.folder / "backup", mesh.folder / "new/data/log")
+    copy_folder(mesh.folder / "backup", mesh.folder / "new/data/log")
     mesh.start("new")
     mesh.until_healthy("new")
     until("the block is in force at all nodes",

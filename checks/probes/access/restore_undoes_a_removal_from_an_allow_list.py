@@ -7,6 +7,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until, within
@@ -22,7 +23,7 @@ with founded(OperatedMesh) as mesh:
     need("an allow-list", policy("block", "--everyone") in (0, 3) and policy("allow", "ada") == 0)
     until("ada gets the hit", lambda: mesh.search([1])[2].get(1))
     mesh.stop("hill")
-    shutil.copytree(mesh.folder / "hill", mesh.folder / "copy")
+    copy_folder(mesh.folder / "hill", mesh.folder / "copy")
     mesh.start("hill")
     until("ada gets the hit", lambda: mesh.search([1])[2].get(1))
     mesh.stop(*down)
@@ -31,7 +32,7 @@ with founded(OperatedMesh) as mesh:
     time.sleep(3)
     mesh.stop("hill", how=signal.SIGKILL)
     shutil.rmtree(mesh.folder / "hill")
-    shutil.copytree(mesh.folder / "copy", mesh.folder / "hill")
+    copy_folder(mesh.folder / "copy", mesh.folder / "hill")
     mesh.start(*down, "hill")
     leak = within(15, lambda: mesh.search([1])[2].get(1), 0.2)
     print(f"`policy remove` exited with {status}. Ada gets {mesh.search([1])}, and /healthz gives {mesh.health('hill')}")

@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.launcher import run
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
@@ -36,7 +37,7 @@ def play(scene):
         stopped = others if scene == "others_start_later" and not CONTROL else []
         mesh.stop(*mesh.replicas, *stopped, how=signal.SIGKILL)
         for replica in mesh.replicas:
-            shutil.rmtree(mesh.folder / replica / "data"), shutil.copytree(mesh.folder / "backup/directory", mesh.folder / replica / "data")
+            shutil.rmtree(mesh.folder / replica / "data"), copy_folder(mesh.folder / "backup/directory", mesh.folder / replica / "data")
         mesh.start(*mesh.replicas)
         time.sleep(10)
         made, _ = as_deputy("add-researcher", "mallory"), as_deputy("retire", "hill", 1, "--yes")

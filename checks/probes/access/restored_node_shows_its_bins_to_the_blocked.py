@@ -8,6 +8,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import peptide_number, spectrum_of
@@ -24,7 +25,7 @@ with founded(OperatedMesh) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     mesh.stop("hill")
-    shutil.copytree(mesh.folder / "hill", mesh.folder / "copy")
+    copy_folder(mesh.folder / "hill", mesh.folder / "copy")
     mesh.start("hill")
     until("ada gets the hit", lambda: mesh.search([1])[2].get(1))
     until("the block", lambda: mesh.run("policy", "block", "ada", "--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]).returncode == 0)
@@ -34,7 +35,7 @@ with founded(OperatedMesh) as mesh:
     print("while the node is down:", missing(0), missing(200))
     if not CONTROL:
         shutil.rmtree(mesh.folder / "hill")
-        shutil.copytree(mesh.folder / "copy", mesh.folder / "hill")
+        copy_folder(mesh.folder / "copy", mesh.folder / "hill")
     mesh.start("hill")
     time.sleep(12)
     need("the node knows of its loss", CONTROL or mesh.at_lab("hill", "/v1/policy")[1].get("lost_changes"))

@@ -4,20 +4,21 @@ present certificate, the command prints "Revoked certificate ..." and exits with
 import shutil, sys, time
 
 from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.verdict import until, within
 
 RESTORES = "control" not in sys.argv  # With the argument `control`, this passes.
 with founded(CalendarMesh) as mesh:
     mesh.lab("hill")
-    shutil.copytree(mesh.folder / "admin", mesh.folder / "backup")
+    copy_folder(mesh.folder / "admin", mesh.folder / "backup")
     mesh.join("hill")  # A new invitation and a new key, as after an expiry or a move.
     mesh.restart("hill")
     until("the lab is back", lambda: mesh.ask()[0])
     mesh.stop("admin")
     if RESTORES:
         shutil.rmtree(mesh.folder / "admin")
-        shutil.copytree(mesh.folder / "backup", mesh.folder / "admin")
+        copy_folder(mesh.folder / "backup", mesh.folder / "admin")
     mesh.start("admin")
     code, said = mesh.admin("admin", "revoke-certificate", "hill")
     print("revoke-certificate hill gives", code, said)

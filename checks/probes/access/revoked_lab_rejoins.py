@@ -4,6 +4,7 @@ import shutil, subprocess, sys, tempfile, time
 from pathlib import Path
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.ports import free_address
 from checks.harness.scene import staged
@@ -17,7 +18,7 @@ def start(*arguments):
 
 with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     backup, home, invitation = Path(scratch, "backup"), Path(scratch, "rogue"), Path(scratch, "invitation")
-    shutil.copytree(mesh.nodes("directory")[0]["data_dir"], backup)
+    copy_folder(mesh.nodes("directory")[0]["data_dir"], backup)
     registrar, listen = free_address(), free_address()
     start("admin", "serve", "--listen", registrar, "--mesh", mesh.folder)
     time.sleep(1)
@@ -37,7 +38,7 @@ with staged("--labs", 1) as mesh, tempfile.TemporaryDirectory(ignore_cleanup_err
     time.sleep(1)
     for replica in mesh.nodes("directory"):
         shutil.rmtree(replica["data_dir"])
-        shutil.copytree(backup, replica["data_dir"])
+        copy_folder(backup, replica["data_dir"])
         mesh.restart(replica)
     until("the directory is back", lambda: not mesh.run("admin", "groups").returncode)
     again = mesh.run("admin", "revoke-lab", "rogue")

@@ -5,6 +5,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.move_across_a_cut import TwoSites, cut_the_site_off
 from checks.harness.silent_cuts import isolate, nft
@@ -27,7 +28,7 @@ with founded(TwoSites) as mesh:
     mesh.admin("invite", "hill", "--node", "hill-2", "--add-node", "--leaf", mesh.leaves[0], "--leaf", mesh.leaves[1])
     joined = mesh.try_to_join("hill-2", folder="new")
     need("the new machine joins", joined.returncode in (0, 3))
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "new/data/log", dirs_exist_ok=True)
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "new/data/log", dirs_exist_ok=True)
     shutil.copy(mesh.folder / "hill/data/ledger", mesh.folder / "new/data")
     mesh.start("new")
     until("the new machine is searched", lambda: has_hit(0))

@@ -1,9 +1,9 @@
 """ACCESS-4. A lab of one node gets two more, which list all others as peers. Nobody adds them to the `peers` of the first. One of them is running when
 the first confirms a block with 200, and must not answer that researcher. With `control`, the first lists them."""
-import shutil
 import signal
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import until, within
@@ -16,7 +16,7 @@ with founded(OperatedMesh) as mesh:
         mesh.join("hill", node, *flags * (CONTROL or node != "hill"))
     mesh.deposit("hill", 1)
     mesh.stop("hill", "hill-2")
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "hill-2/data/log", dirs_exist_ok=True)
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "hill-2/data/log", dirs_exist_ok=True)
     mesh.start("hill-2")
     until("the second node is searched", lambda: mesh.search([1])[2].get(1))
     mesh.start("hill")

@@ -4,6 +4,7 @@ A lab's files are stolen, and its certificate is revoked by its file. The admini
 the invitation as unused. The thief runs `join` again. With CONTROL=1 the folder is not restored."""
 import os
 import shutil
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import judge, until, within
@@ -17,7 +18,7 @@ def a_revoked_key_stays_out():
         mesh.start("hill")
         mesh.deposit("hill", 10)
         mesh.stop("hill")
-        shutil.copytree(mesh.folder / "hill", mesh.folder / "thief", ignore=shutil.ignore_patterns("node.toml"))
+        copy_folder(mesh.folder / "hill", mesh.folder / "thief", ignore=shutil.ignore_patterns("node.toml"))
         mesh.admin("revoke-certificate", mesh.folder / "hill/node.pem")
         if not os.environ.get("CONTROL"):
             mesh.restore_admin_folder()

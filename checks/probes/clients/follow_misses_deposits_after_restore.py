@@ -4,6 +4,7 @@ All the while it says "Every lab's deposits have been searched"."""
 import shutil, sys, tempfile, time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import library, mgf, peptide_number
 from checks.harness.users import await_count
@@ -25,14 +26,14 @@ with tempfile.TemporaryDirectory() as scratch:
 
     with staged("--labs", 1, folder=folder) as mesh:
         deposit(0, 1)
-    shutil.copytree(folder, backup)
+    copy_folder(folder, backup)
     with staged(folder=folder) as mesh:
         deposit(1, 2)
         deposit(2, 3)
         print("with three deposits:")
         need("follow prints three matches", len(follow().stdout.splitlines()) == 3)
     shutil.rmtree(folder)
-    shutil.copytree(backup, folder)
+    copy_folder(backup, folder)
     with staged(folder=folder) as mesh:
         await_count(mesh, "lab-0000", 1)
         print("back at one deposit, and 12 s later:")

@@ -7,6 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import library, mgf, peptide_number
 from checks.harness.users import await_count
@@ -35,13 +36,13 @@ with tempfile.TemporaryDirectory() as scratch:
 
     with staged("--labs", 1, folder=folder) as mesh:
         deposit([100], 1)
-    shutil.copytree(folder, backup)
+    copy_folder(folder, backup)
     with staged(folder=folder) as mesh:
         deposit([101], 2)
         need("the earlier search is complete", mesh.run("search", run, "-o", earlier, "--require-complete").returncode == 0)
     if "control" not in sys.argv:
         shutil.rmtree(folder)
-        shutil.copytree(backup, folder)
+        copy_folder(backup, folder)
     with staged(folder=folder) as mesh:
         deposit(range(20), 3 if "control" in sys.argv else 2)
         need("the new deposit has the variants' parents", (expected := variants("without --after") or 0) > 10)

@@ -11,6 +11,7 @@ from collections import Counter
 from contextlib import suppress
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.relays import Relay, hang_up
@@ -48,7 +49,7 @@ with founded(OperatedMesh) as mesh:
         mesh.stop(*machines)
         for replica in mesh.replicas:
             shutil.rmtree(mesh.folder / replica / "data")
-            shutil.copytree(mesh.folder / "backup/directory", mesh.folder / replica / "data")
+            copy_folder(mesh.folder / "backup/directory", mesh.folder / replica / "data")
         time.sleep(3)
         mesh.start(*machines)
         began, answers, times = time.monotonic(), Counter(), []

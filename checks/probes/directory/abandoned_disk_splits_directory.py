@@ -5,6 +5,7 @@ import itertools, shutil, sys, time
 from contextlib import suppress
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.member import Reader, caller, deposit_page
 from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of
 from checks.harness.scene import crash, staged, start
@@ -34,11 +35,11 @@ with staged("--labs", 1) as mesh:
 
     def start_on(replica, disk):
         shutil.rmtree(replica["data_dir"])
-        shutil.copytree(mesh.folder / disk, replica["data_dir"])
+        copy_folder(mesh.folder / disk, replica["data_dir"])
         start(mesh, replica)
 
     deposit()
-    shutil.copytree(replicas[0]["data_dir"], mesh.folder / "backup")
+    copy_folder(replicas[0]["data_dir"], mesh.folder / "backup")
     for _ in range(5):  # the backup is a few elections old
         crash(mesh, leader := leader_of(replicas))
         start(mesh, leader)
@@ -48,7 +49,7 @@ with staged("--labs", 1) as mesh:
 
     for replica in replicas:
         crash(mesh, replica)
-    shutil.copytree(replicas[2]["data_dir"], mesh.folder / "abandoned")
+    copy_folder(replicas[2]["data_dir"], mesh.folder / "abandoned")
     for replica in replicas:
         start_on(replica, "backup")
     all_well(replicas)

@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until
@@ -19,13 +20,13 @@ with founded(OperatedMesh) as mesh:
     mesh.deposit("hill", 1)
     time.sleep(2)
     mesh.back_up()
-    shutil.copytree(mesh.folder / "hill/data", mesh.folder / "old")
+    copy_folder(mesh.folder / "hill/data", mesh.folder / "old")
     second, *_ = [mesh.deposit("hill", file) for file in (2, 3, 4)]
     until("the withdrawal is confirmed", lambda: mesh.at_lab("hill", f"/v1/files/{second['digest']}", method="DELETE")[0] == 200)
     time.sleep(11)
     mesh.stop("gateway-1", "hill")
     shutil.rmtree(mesh.folder / "hill/data")
-    shutil.copytree(mesh.folder / "old", mesh.folder / "hill/data")
+    copy_folder(mesh.folder / "old", mesh.folder / "hill/data")
     mesh.restore_directory()
     mesh.start("hill")
     until("the lab is damaged", lambda: mesh.search([1])[1].get("missing") == {"hill": "damaged"})

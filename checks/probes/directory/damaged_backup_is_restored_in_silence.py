@@ -9,6 +9,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.launcher import run
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
@@ -34,7 +35,7 @@ with founded(OperatedMesh) as mesh:
     mesh.stop(*mesh.replicas)
     for replica in mesh.replicas:
         shutil.rmtree(mesh.folder / replica / "data")
-        shutil.copytree(mesh.folder / "backup/directory", mesh.folder / replica / "data")
+        copy_folder(mesh.folder / "backup/directory", mesh.folder / replica / "data")
     mesh.start(*mesh.replicas)
     gets_hits = within(20, lambda: mesh.search([1], token=token)[2].get(1))
     print("bo's search:", mesh.search([1], token=token), "replicas' /healthz:", [mesh.health(replica) for replica in mesh.replicas])

@@ -4,6 +4,7 @@ import shutil
 import time
 from contextlib import contextmanager
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import judge, need, until, within
@@ -14,7 +15,7 @@ GATEWAYS = "gateway-0", "gateway-1"
 def put_back(mesh, copy):
     mesh.stop("hill")
     shutil.rmtree(mesh.folder / "hill/data")
-    shutil.copytree(mesh.folder / copy, mesh.folder / "hill/data")
+    copy_folder(mesh.folder / copy, mesh.folder / "hill/data")
 
 
 def withdraw(mesh, receipt):
@@ -39,10 +40,10 @@ def losing(deposits, withdraws):
         mesh.join("hill")
         first = mesh.deposit("hill", 1)
         mesh.back_up()
-        shutil.copytree(mesh.folder / "hill/data", mesh.folder / "old")
+        copy_folder(mesh.folder / "hill/data", mesh.folder / "old")
         deposits and mesh.deposit("hill", 2)
         withdraws and withdraw(mesh, first)
-        shutil.copytree(mesh.folder / "hill/data", mesh.folder / "new")
+        copy_folder(mesh.folder / "hill/data", mesh.folder / "new")
         time.sleep(11)
         mesh.stop(*GATEWAYS)
         put_back(mesh, "old")

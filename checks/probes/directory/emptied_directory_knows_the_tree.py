@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, config, config_path
 from checks.harness.scene import start, stop
 from checks.harness.verdict import judge, within
@@ -14,7 +15,7 @@ def play(is_restored):
     with filled("--labs", 2) as mesh:
         replicas, old = mesh.nodes("directory"), mesh.named("leaf")
         stop(mesh, *mesh.layout["nodes"])
-        shutil.copytree(replicas[0]["data_dir"], backup := mesh.folder / "backup")
+        copy_folder(replicas[0]["data_dir"], backup := mesh.folder / "backup")
         for one in mesh.layout["nodes"]:
             config_path(one).write_text(re.sub(r'(?m)^region = ".*\n', "", config_path(one).read_text()))
             (mesh.folder / one["data_dir"] / "tree.json").unlink(missing_ok=True)
@@ -27,7 +28,7 @@ def play(is_restored):
         for replica in replicas:
             shutil.rmtree(replica["data_dir"])
             if is_restored:
-                shutil.copytree(backup, replica["data_dir"])
+                copy_folder(backup, replica["data_dir"])
             start(mesh, replica)
         if not within(60, lambda: labs_at(new) == labs_at(mesh.nodes("gateway")[0]) == 2):
             return "the labs did not find the new leaf"

@@ -2,10 +2,10 @@
 
 A gateway and an aggregator bear their machine's name. Each is stopped, certified again and started on its own disk, as guide/operating.md says. Then the
 power fails. With `overlap` their names differ, but each new key starts before the old one stops. With `control` the names differ, and nothing overlaps."""
-import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import within
@@ -38,7 +38,7 @@ with founded(SmallMesh) as mesh:
         mesh.stop(f"{kind}-0")
         if not overlaps:
             mesh.admin("certify", role, NAME or f"{kind}-0", "--out", mesh.folder / kind)
-            shutil.copytree(mesh.folder / kind, mesh.folder / f"{kind}-0", dirs_exist_ok=True)
+            copy_folder(mesh.folder / kind, mesh.folder / f"{kind}-0", dirs_exist_ok=True)
             mesh.start(f"{kind}-0")
         time.sleep(6)
     if overlaps:

@@ -8,6 +8,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until, within
@@ -17,17 +18,17 @@ with founded(OperatedMesh) as mesh:
     def put_back(copy):
         mesh.stop("hill")
         shutil.rmtree(mesh.folder / "hill/data")
-        shutil.copytree(mesh.folder / copy, mesh.folder / "hill/data")
+        copy_folder(mesh.folder / copy, mesh.folder / "hill/data")
 
     rows = lambda: {row["deposit"]: row["name"] for row in (mesh.at_lab("hill", "/v1/deposits")[1] or {}).get("deposits", [])}
     mesh.join("hill")
     mesh.deposit("hill", 1)
     time.sleep(2)
     mesh.back_up()
-    shutil.copytree(mesh.folder / "hill/data", mesh.folder / "old")
+    copy_folder(mesh.folder / "hill/data", mesh.folder / "old")
     need("file 2 has a receipt for number 2", mesh.deposit("hill", 2)["deposit"] == 2)
     time.sleep(11)
-    shutil.copytree(mesh.folder / "hill/data", mesh.folder / "new")
+    copy_folder(mesh.folder / "hill/data", mesh.folder / "new")
     put_back("old")
     mesh.restore_directory()
     mesh.start("hill")

@@ -4,6 +4,7 @@ import shutil, time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.faults import part
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, directory_metric, leader_of, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import PEAKS, peptide_entry
@@ -38,7 +39,7 @@ def stage(backs_up_the_leader=True, lab_nodes=1):
         with ThreadPoolExecutor(8) as pool:
             numbers = list(pool.map(lambda file: receipt(mesh, file), files))
         until("answers show the receipts' numbers", lambda: [found_in(mesh, file) for file in files] == [[number] for number in numbers], 15)
-        shutil.copytree((leader if backs_up_the_leader else followers[0])["data_dir"], mesh.folder / "backup")
+        copy_folder((leader if backs_up_the_leader else followers[0])["data_dir"], mesh.folder / "backup")
         part(mesh)
         all_well(replicas)
         later = [peptide_entry(nth * 1111 + 5) for nth in range(10, 40)]
@@ -48,7 +49,7 @@ def stage(backs_up_the_leader=True, lab_nodes=1):
         stop(mesh, *replicas)
         for node in replicas:
             shutil.rmtree(node["data_dir"])
-            shutil.copytree(mesh.folder / "backup", node["data_dir"])
+            copy_folder(mesh.folder / "backup", node["data_dir"])
             start(mesh, node)
         all_well(replicas)
         began, stale = time.monotonic(), []

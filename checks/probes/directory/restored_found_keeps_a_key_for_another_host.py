@@ -8,6 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.launcher import run
 from checks.harness.verdict import need
 
@@ -17,10 +18,10 @@ gateway.address = "{}:7400"\n[[machine]]\nhost = "127.0.0.2"\n[[machine]]\nhost 
 with tempfile.TemporaryDirectory() as folder:
     for step, address in enumerate(("127.0.1.1", "127.0.1.2", "127.0.1.1")):
         if step == 1:
-            shutil.copytree(f"{folder}/admin", f"{folder}/backup")
+            copy_folder(f"{folder}/admin", f"{folder}/backup")
         if step == 2 and "control" not in sys.argv:
             shutil.rmtree(f"{folder}/admin")
-            shutil.copytree(f"{folder}/backup", f"{folder}/admin")
+            copy_folder(f"{folder}/backup", f"{folder}/admin")
         Path(folder, "mesh.toml").write_text(MACHINES.format(address))
         done = run("admin", "found", "mesh.toml", "--mesh", "admin", cwd=folder)
         need(f"admin found: {done.stderr}", done.returncode == 0)

@@ -9,6 +9,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -31,7 +32,7 @@ with founded(OperatedMesh) as mesh:
 
     mesh.stop("hill")
     data.rename(later)
-    shutil.copytree(later / "log", data / "log")
+    copy_folder(later / "log", data / "log")
     mesh.restore_directory()
     time.sleep(10)
     mesh.start("hill")

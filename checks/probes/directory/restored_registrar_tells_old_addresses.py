@@ -5,6 +5,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import within
@@ -22,7 +23,7 @@ with founded(OperatedMesh) as mesh:
         mesh.restart("registrar")
     for replica in mesh.replicas:
         shutil.rmtree(mesh.folder / replica / "data")
-        shutil.copytree(mesh.folder / "backup/directory", mesh.folder / replica / "data")
+        copy_folder(mesh.folder / "backup/directory", mesh.folder / replica / "data")
     mesh.start(*mesh.replicas)
     holds = within(40, lambda: all(mesh.health(replica) == 200 for replica in mesh.replicas))
     print(mesh.run("status").stdout.partition("Tiers")[0])

@@ -9,6 +9,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -24,7 +25,7 @@ with founded(OperatedMesh) as mesh:
     def put_back(copy):
         mesh.stop("hill")
         shutil.rmtree(mesh.folder / "hill/data")
-        shutil.copytree(mesh.folder / copy, mesh.folder / "hill/data")
+        copy_folder(mesh.folder / copy, mesh.folder / "hill/data")
 
     def restart_directory():
         mesh.stop(*mesh.replicas)
@@ -33,7 +34,7 @@ with founded(OperatedMesh) as mesh:
 
     def begin_the_second_history():
         time.sleep(5)
-        shutil.copytree(mesh.folder / "hill/data", mesh.folder / "first")
+        copy_folder(mesh.folder / "hill/data", mesh.folder / "first")
         put_back("early")
         mesh.restore_directory()
         mesh.start("hill")
@@ -46,7 +47,7 @@ with founded(OperatedMesh) as mesh:
     send(9)
     time.sleep(2)
     mesh.back_up()
-    shutil.copytree(mesh.folder / "hill/data", mesh.folder / "early")
+    copy_folder(mesh.folder / "hill/data", mesh.folder / "early")
     restart_directory()
     a = send(1)
     send(5, "&organism=human")

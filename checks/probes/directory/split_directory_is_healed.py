@@ -12,6 +12,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.launcher import run
 from checks.harness.nodes import all_well, directory_metric, health, is_well, leader_of, paused, until_healthy
 from checks.harness.scene import end_node, staged, start, stop, upgrade_stopped
@@ -72,7 +73,7 @@ def is_healed(mesh):
     for node in replicas:
         if node is not best:
             shutil.rmtree(node["data_dir"])
-            shutil.copytree(best["data_dir"], node["data_dir"])
+            copy_folder(best["data_dir"], node["data_dir"])
     for node in [*replicas, mesh.node("lab-0000")]:
         start(mesh, node)
     has_leaked = has_leaked or within(6, leaks, pause=0.1)

@@ -2,6 +2,7 @@
 The lab must be `damaged` and name the number, erase nothing, and go on with the file that its operator chooses."""
 import shutil
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, health, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import PEAKS, peptide_entry
@@ -34,10 +35,10 @@ def stage(keeps_the_labs, lab_nodes):
             stop(mesh, *replicas, *lab)
             for node in [*replicas, *lab]:
                 if save:
-                    shutil.copytree(node["data_dir"], mesh.folder / save / node["name"])
+                    copy_folder(node["data_dir"], mesh.folder / save / node["name"])
                 if node in of:
                     shutil.rmtree(node["data_dir"])
-                    shutil.copytree(mesh.folder / load / node["name"], node["data_dir"])
+                    copy_folder(mesh.folder / load / node["name"], node["data_dir"])
                 start(mesh, node)
             all_well(replicas)
 

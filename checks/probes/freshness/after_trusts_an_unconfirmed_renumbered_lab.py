@@ -8,6 +8,7 @@ import sys
 import time
 
 from checks.harness.faults import cut_off
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, mgf, peptide_number
@@ -23,9 +24,9 @@ with staged("--labs", 1, "--network-faults") as mesh:
         stop(mesh, *nodes)
         for node in nodes:
             if save:
-                shutil.copytree(node["data_dir"], mesh.folder / save / node["name"])
+                copy_folder(node["data_dir"], mesh.folder / save / node["name"])
             if load:
-                shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / load / node["name"], node["data_dir"])
+                shutil.rmtree(node["data_dir"]), copy_folder(mesh.folder / load / node["name"], node["data_dir"])
             start(mesh, node)
         all_well(replicas)
 

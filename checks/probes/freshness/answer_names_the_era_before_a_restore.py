@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from checks.harness.client import bearer, call, connection_to
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import paused
 from checks.harness.scene import crash, staged, start
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -43,7 +44,7 @@ def play(scratch):
         need("the first deposit is saved", deposit(1) == 1)
         with paused(*restored):
             for node in restored:
-                shutil.copytree(node["data_dir"], scratch / node["name"])
+                copy_folder(node["data_dir"], scratch / node["name"])
         time.sleep(4)
         *others, witness = mesh.nodes("gateway")
         own_line = lines.pop()
@@ -62,7 +63,7 @@ def play(scratch):
                 crash(mesh, node)
             for node in restored:
                 shutil.rmtree(node["data_dir"])
-                shutil.copytree(scratch / node["name"], node["data_dir"])
+                copy_folder(scratch / node["name"], node["data_dir"])
                 start(mesh, node)
             need("number 2 is given anew", (deposit(3), deposit(4)) == (2, 3))
             if not IS_CONTROL:

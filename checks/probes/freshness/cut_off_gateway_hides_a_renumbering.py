@@ -13,6 +13,7 @@ import sys
 import time
 
 from checks.harness.faults import part
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, paused
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import mgf, peptide_number
@@ -46,8 +47,8 @@ def is_broken(scene, mesh):
     time.sleep(2)
     with paused(replicas[0], lab):
         time.sleep(0.1)
-        shutil.copytree(replicas[0]["data_dir"], folder / "directory.backup")
-        shutil.copytree(lab["data_dir"], folder / "lab.backup")
+        copy_folder(replicas[0]["data_dir"], folder / "directory.backup")
+        copy_folder(lab["data_dir"], folder / "lab.backup")
     deaf_lab = [([other], replicas)] * (scene == "healed")
     part(mesh, *deaf_lab, *[([far], ["*"])] * (not is_control))
     time.sleep(1.5)
@@ -58,7 +59,7 @@ def is_broken(scene, mesh):
     stop(mesh, *replicas, lab)
     for node in (*replicas, lab):
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(folder / f"{node['role']}.backup", node["data_dir"])
+        copy_folder(folder / f"{node['role']}.backup", node["data_dir"])
         mesh.restart(node)
     all_well([*replicas, lab], 60)
     need("the new file gets number 2", until("a receipt", lambda: deposit(NEW)) == 2)

@@ -10,6 +10,7 @@ import time
 
 from checks.harness.client import call
 from checks.harness.faults import cut_off, set_faults
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import paused, url
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -34,7 +35,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
     await_count(mesh, LAB, 1)
     with paused(*restored):
         for node in restored:
-            shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+            copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
     cut_off(mesh, [far], [*mesh.nodes("directory"), *mesh.nodes("aggregator")])
     time.sleep(1)
     need("the second deposit is saved", deposit(2) == 2)
@@ -43,7 +44,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
     stop(mesh, *restored)
     for node in restored:
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+        copy_folder(mesh.folder / "backup" / node["name"], node["data_dir"])
         start(mesh, node)
     need("number 2 is given anew", (deposit(3), deposit(4)) == (2, 3))
     now = until("the lab is covered again", lambda: covering(near))

@@ -10,6 +10,7 @@ import time
 
 from checks.harness.client import call
 from checks.harness.faults import cut_off, set_faults
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, paused
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import mgf, peptide_number
@@ -37,15 +38,15 @@ with staged("--labs", 1, "--network-faults") as mesh:
         stop(mesh, *nodes)
         for node in nodes:
             shutil.rmtree(node["data_dir"])
-            shutil.copytree(folder / f"{node['role']}.backup", node["data_dir"])
+            copy_folder(folder / f"{node['role']}.backup", node["data_dir"])
             mesh.restart(node)
 
     need("the first deposit is saved", until("a receipt", lambda: deposit(OLD)) == 1)
     time.sleep(1)
     with paused(replicas[0], lab):
         time.sleep(0.1)
-        shutil.copytree(replicas[0]["data_dir"], folder / "directory.backup")
-        shutil.copytree(lab["data_dir"], folder / "lab.backup")
+        copy_folder(replicas[0]["data_dir"], folder / "directory.backup")
+        copy_folder(lab["data_dir"], folder / "lab.backup")
     need("the second deposit is saved", until("a receipt", lambda: deposit(LOST)) == 2)
     _, before, _ = until("a search", lambda: search("earlier.json"))
 

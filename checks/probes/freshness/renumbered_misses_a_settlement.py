@@ -8,6 +8,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, health, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
@@ -25,10 +26,10 @@ with staged("--labs", 1) as mesh:
         stop(mesh, *replicas, lab)
         for node in [*replicas, lab]:
             if save:
-                shutil.copytree(node["data_dir"], mesh.folder / save / node["name"])
+                copy_folder(node["data_dir"], mesh.folder / save / node["name"])
             if node in of:
                 shutil.rmtree(node["data_dir"])
-                shutil.copytree(mesh.folder / load / node["name"], node["data_dir"])
+                copy_folder(mesh.folder / load / node["name"], node["data_dir"])
             start(mesh, node)
         all_well(replicas)
 

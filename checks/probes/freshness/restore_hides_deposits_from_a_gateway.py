@@ -4,6 +4,7 @@ import shutil, time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.faults import part
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, directory_metric, leader_of, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import PEAKS, peptide_entry
@@ -60,12 +61,12 @@ def stage(go_on_from, others_deposit=True):
 
 def restore(mesh, leader, followers):
     """As in directory.md, from a copy of the running replica's folder."""
-    shutil.copytree(leader["data_dir"], mesh.folder / "backup")
+    copy_folder(leader["data_dir"], mesh.folder / "backup")
     stop(mesh, leader, *followers)
     part(mesh)
     for node in (leader, *followers):
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(mesh.folder / "backup", node["data_dir"])
+        copy_folder(mesh.folder / "backup", node["data_dir"])
         start(mesh, node)
 
 

@@ -6,6 +6,7 @@ import os, shutil, signal, sys, time
 
 from pathlib import Path
 from checks.harness.faults import cuts, set_faults
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, config_path, directory_metric, is_well, setting
 from checks.harness.scene import crash, staged, start
 from checks.harness.spectra import entry
@@ -17,7 +18,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
     save = lambda peptide: until("a deposit is saved", lambda: mesh.deposit(0, entry(peptide)) == 201)
     save("AEFVEVTK")
     time.sleep(1)
-    shutil.copytree(replicas[0]["data_dir"], backup)
+    copy_folder(replicas[0]["data_dir"], backup)
     for node in replicas:  # a rolling restart adds entries to the log, and changes no record
         crash(mesh, node)
         start(mesh, node)
@@ -28,7 +29,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
         for node in replicas[:2]:
             crash(mesh, node)
             shutil.rmtree(node["data_dir"])
-            shutil.copytree(backup, node["data_dir"])
+            copy_folder(backup, node["data_dir"])
             start(mesh, node)
         until("the recovery is allowed", lambda: admin(mesh.folder, "recover", "--without", 2, "--accept-data-loss").returncode == 0)
         all_well(replicas[:2])

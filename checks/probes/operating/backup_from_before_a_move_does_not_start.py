@@ -4,6 +4,7 @@ import shutil
 import sys
 
 from checks.harness.client import text_at
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import within
@@ -18,7 +19,7 @@ with founded(OperatedMesh) as mesh:
     mesh.stop(*mesh.replicas)
     for replica in mesh.replicas:
         shutil.rmtree(mesh.folder / replica / "data")
-        shutil.copytree(mesh.folder / "backup/directory", mesh.folder / replica / "data")
+        copy_folder(mesh.folder / "backup/directory", mesh.folder / replica / "data")
     mesh.start(*mesh.replicas)
     holds = within(12, lambda: all(mesh.health(replica) == 200 for replica in mesh.replicas))
     print("holds" if holds else f"all three run, and slot 0 waits for: {text_at('http://' + mesh.http['directory-0'] + '/healthz', 3)[1]}")

@@ -2,7 +2,6 @@
 A staff list may say 9999-12-31, and lets no revoked person back in under other capitals."""
 import random
 import re
-import shutil
 import ssl
 import subprocess
 import sys
@@ -11,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.verdict import until
 
@@ -48,7 +48,7 @@ with tempfile.TemporaryDirectory() as scratch:
             "the misspelt folder is named": f"{net}.22/m1-directory is not in the description" in said,
         }
         for node in sorted(out.glob("*/*"), reverse=True):
-            shutil.copytree(node, mesh.folder / node.name, dirs_exist_ok=True)
+            copy_folder(node, mesh.folder / node.name, dirs_exist_ok=True)
         for name in {node.name for node in out.glob("*/*")}:
             mesh.start(name)
         until("the directory answers", lambda: mesh.admin("admin", "researchers")[0] == 0)

@@ -8,6 +8,7 @@ import signal
 import sys
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.launcher import run
 from checks.harness.manual_mesh import ManualMesh, founded
 from checks.harness.verdict import need, until, within
@@ -38,7 +39,7 @@ class Founded(ManualMesh):
 
 
 with founded(Founded) as mesh:
-    shutil.copytree(mesh.folder / "m0-directory/data", mesh.folder / "backup")
+    copy_folder(mesh.folder / "m0-directory/data", mesh.folder / "backup")
     mesh.stop(*LOST, how=signal.SIGKILL)
     for node in LOST:
         shutil.rmtree(mesh.folder / node)
@@ -53,7 +54,7 @@ with founded(Founded) as mesh:
     mesh.stop(*[node for node in REPLICAS if node not in LOST])
     for node in REPLICAS:
         shutil.rmtree(mesh.folder / node / "data", ignore_errors=True)
-        shutil.copytree(mesh.folder / "backup", mesh.folder / node / "data")
+        copy_folder(mesh.folder / "backup", mesh.folder / node / "data")
     mesh.start(*REPLICAS)
     until("the directory is restored", lambda: mesh.run("admin", "researchers").returncode == 0)
     if keyless:

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime
 
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY, ROOT
 from checks.harness.scene import end_node, staged
 from checks.harness.verdict import judge
@@ -222,7 +223,7 @@ def full_disk(lab):
     (disk := lab.mesh.folder / "small").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "small", disk], check=True)
     try:
-        shutil.copytree(lab.data, disk / "data")
+        copy_folder(lab.data, disk / "data")
         subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=64k"], capture_output=True)
         lab.set(data_dir=str(disk / "data"))
         lab.start()

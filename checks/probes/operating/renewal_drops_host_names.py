@@ -4,6 +4,7 @@ afterwards a lab's or a gateway's HTTPS stops being accepted, although the certi
 import shutil, socket, ssl, sys, time
 
 from checks.harness.calendar_mesh import CalendarMesh
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.verdict import until, within
 
@@ -18,7 +19,7 @@ with founded(CalendarMesh) as mesh:
         except OSError as error:
             return repr(error)
 
-    shutil.copytree(mesh.folder / "admin", mesh.folder / "backup")
+    copy_folder(mesh.folder / "admin", mesh.folder / "backup")
     port = next(mesh.ports)
     mesh.join("hill", ["--host", "lab.example"], ["--listen", f"0.0.0.0:{port}"])
     mesh.start("hill")
@@ -26,7 +27,7 @@ with founded(CalendarMesh) as mesh:
     mesh.stop("admin")
     if RESTORES:
         shutil.rmtree(mesh.folder / "admin")
-        shutil.copytree(mesh.folder / "backup", mesh.folder / "admin")
+        copy_folder(mesh.folder / "backup", mesh.folder / "admin")
     mesh.calendar(280)
     mesh.start("admin")
     time.sleep(2)

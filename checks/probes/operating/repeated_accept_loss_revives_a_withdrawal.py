@@ -8,6 +8,7 @@ import json
 import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -19,7 +20,7 @@ with founded(OperatedMesh) as mesh:
     def restore():
         mesh.stop("hill")
         shutil.rmtree(mesh.folder / "hill/data")
-        shutil.copytree(mesh.folder / "backup/hill", mesh.folder / "hill/data")
+        copy_folder(mesh.folder / "backup/hill", mesh.folder / "hill/data")
         mesh.restore_directory()
         mesh.start("hill")
         everywhere("missing", "damaged")
@@ -28,7 +29,7 @@ with founded(OperatedMesh) as mesh:
     digest = mesh.deposit("hill", 1)["digest"]
     mesh.stop("hill")
     mesh.back_up()
-    shutil.copytree(mesh.folder / "hill/data", mesh.folder / "backup/hill")
+    copy_folder(mesh.folder / "hill/data", mesh.folder / "backup/hill")
     before = len(json.loads(mesh.admin("log", "--json"))["acts"])
     mesh.start("hill")
     mesh.deposit("hill", 2)

@@ -8,6 +8,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -25,14 +26,14 @@ with founded(OperatedMesh) as mesh:
     until("all is well", lambda: not missing() and mesh.run("status", "--lab", "hill").returncode == 0)
 
     home = mesh.folder / "hill"
-    shutil.copytree(home / "data/log", mesh.folder / "log")
+    copy_folder(home / "data/log", mesh.folder / "log")
     mesh.stop("hill")
     shutil.rmtree(home / "data")
     if "control" not in sys.argv[1:]:
         shutil.rmtree(home)
         mesh.admin("revoke-certificate", "hill")
         mesh.join("hill", start=False)
-    shutil.copytree(mesh.folder / "log", home / "data/log")
+    copy_folder(mesh.folder / "log", home / "data/log")
     mesh.start("hill")
     until("the deposit is back", lambda: mesh.search([1])[2] == {1: [("hill", 1)]})
     time.sleep(20)

@@ -4,6 +4,7 @@ In a mesh with generated spectra, a lab takes a deposit and loses its keys and i
 With CONTROL=1 it keeps its keys."""
 import os, shutil, tempfile
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import library
 from checks.harness.verdict import judge, need
@@ -18,7 +19,7 @@ def the_file_is_still_there():
         shutil.rmtree(f"{folder}/data/lab-0000")
         if not os.environ.get("CONTROL"):
             shutil.rmtree(f"{folder}/nodes/lab-0000")
-        shutil.copytree(f"{folder}/backup", log)
+        copy_folder(f"{folder}/backup", log)
         try:
             with staged(folder=folder):
                 pass

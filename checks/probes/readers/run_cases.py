@@ -25,13 +25,13 @@ read rightly. A twin must meet `right` itself, and not by a warning or a refusal
 import json
 import os
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.scene import staged
 from checks.harness.verdict import need
@@ -141,7 +141,7 @@ def failures(folders, is_twin):
     with tempfile.TemporaryDirectory() as scratch, staged("--labs", 1) as scene:
         for folder in folders:
             try:
-                fault = fault_of(Mesh(os.path.abspath(BINARY), scene.folder), shutil.copytree(folder, Path(scratch) / folder.name), is_twin)
+                fault = fault_of(Mesh(os.path.abspath(BINARY), scene.folder), copy_folder(folder, Path(scratch) / folder.name), is_twin)
             except (TimeoutError, subprocess.TimeoutExpired) as error:
                 fault = str(error)
             verdicts = ["passes, though open", "fails as expected"] if folder.name in still_open else ["passes", "FAILS"]

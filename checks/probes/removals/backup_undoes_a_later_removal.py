@@ -2,6 +2,7 @@
 trusted group there. Then an older backup is restored. The gateway keeps running, and has the record."""
 import shutil, sys, tempfile, time
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import PEAKS, PRECURSORS, entry
 from checks.harness.verdict import until
@@ -17,7 +18,7 @@ with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as 
         for replica in mesh.nodes("directory"):
             shutil.rmtree(replica["data_dir"])
             if folder:
-                shutil.copytree(folder, replica["data_dir"])
+                copy_folder(folder, replica["data_dir"])
             mesh.restart(replica)
         admin("groups")
 
@@ -28,7 +29,7 @@ with staged("--labs", 1, "--guarded") as mesh, tempfile.TemporaryDirectory() as 
     admin("add-to-group", "core", "researcher-0002")
     until("the lab trusts the group", lambda: not mesh.run("policy", "trust", "--group", "core", "--lab", "lab-0000").returncode)
     until("the researcher is trusted", is_trusted)
-    shutil.copytree(mesh.nodes("directory")[0]["data_dir"], backup, dirs_exist_ok=True)
+    copy_folder(mesh.nodes("directory")[0]["data_dir"], backup, dirs_exist_ok=True)
 
     start_directory_on(None)
     researcher, old_token = mesh.layout["researchers"][2], mesh.token(2)

@@ -9,6 +9,7 @@ import sys
 import time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library
 from checks.harness.users import listed
@@ -31,7 +32,7 @@ def play(scene):
         going_back = core + gateways * (scene == "every_disk_goes_back")
         time.sleep(2)
         for node in going_back:
-            shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+            copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
         if scene == "gateways_cannot_save":  # A folder stands where the file belongs.
             for file in (Path(node["data_dir"], "histories") for node in gateways):
                 file.unlink(missing_ok=True), (file / "in-the-way").mkdir(parents=True)
@@ -40,7 +41,7 @@ def play(scene):
         stopped = core if scene in ("gateways_are_paused", "gateways_are_well") else core + gateways
         stop(mesh, *stopped)
         for node in [] if CONTROL else going_back:
-            shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+            shutil.rmtree(node["data_dir"]), copy_folder(mesh.folder / "backup" / node["name"], node["data_dir"])
         away = gateways if scene in ("gateways_are_paused", "gateways_start_last") else []
         try:
             for node in away if scene == "gateways_are_paused" else []:

@@ -2,11 +2,11 @@
 
 A gateway and a leaf bear their machine's name, and both crash. The gateway is certified again and started, and the leaf follows with its old key.
 Every node then runs, and a removal must exit with 0. With `control`, the leaf has another name."""
-import shutil
 import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 
@@ -21,7 +21,7 @@ with founded(OperatedMesh) as mesh:
         mesh.stop(name, how=signal.SIGKILL)
         time.sleep(2)
     mesh.admin("certify", "gateway", "server", "--out", mesh.folder / "new")
-    shutil.copytree(mesh.folder / "new", mesh.folder / "gateway-2", dirs_exist_ok=True)
+    copy_folder(mesh.folder / "new", mesh.folder / "gateway-2", dirs_exist_ok=True)
     for name in ("gateway-2", "leaf-2"):
         mesh.start(name)
         mesh.until_healthy(name)

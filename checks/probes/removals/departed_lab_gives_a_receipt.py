@@ -6,6 +6,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, unstaged, until, within
@@ -14,11 +15,11 @@ OTHERS = [] if "control" in sys.argv else [f"{role}-{nth}" for role in ("regiona
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
 with founded(OperatedMesh) as mesh:
     mesh.join("hill"), mesh.deposit("hill", 1)
-    mesh.back_up(), shutil.copytree(mesh.folder / "hill", mesh.folder / "backup/hill")
+    mesh.back_up(), copy_folder(mesh.folder / "hill", mesh.folder / "backup/hill")
     need("the lab leaves", mesh.at_lab("hill", "/v1/membership", method="DELETE")[0] == 200)
     time.sleep(5)
     mesh.stop("hill", *OTHERS)
-    shutil.rmtree(mesh.folder / "hill"), shutil.copytree(mesh.folder / "backup/hill", mesh.folder / "hill")
+    shutil.rmtree(mesh.folder / "hill"), copy_folder(mesh.folder / "backup/hill", mesh.folder / "hill")
     mesh.restore_directory()
     mesh.start("hill")
     has_receipt = within(15, lambda: mesh.try_to_deposit("hill", 2)[0] in (200, 201))

@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, health, paused
 from checks.harness.scene import end_node, staged, start, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -45,7 +46,7 @@ with staged("--labs", 1) as mesh:
     until("both deposits are found", lambda: look(mesh) == SEARCHED)
     with paused(replicas[0]):
         time.sleep(0.2)
-        shutil.copytree(replicas[0]["data_dir"], mesh.folder / "backup")
+        copy_folder(replicas[0]["data_dir"], mesh.folder / "backup")
 
     if "control" not in sys.argv:
         resource.prlimit(lab["pid"], resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
@@ -58,7 +59,7 @@ with staged("--labs", 1) as mesh:
     stop(mesh, *replicas)
     for replica in replicas:
         shutil.rmtree(replica["data_dir"])
-        shutil.copytree(mesh.folder / "backup", replica["data_dir"])
+        copy_folder(mesh.folder / "backup", replica["data_dir"])
         start(mesh, replica)
     all_well(replicas)
     start(mesh, lab)

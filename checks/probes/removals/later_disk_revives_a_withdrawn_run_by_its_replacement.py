@@ -7,6 +7,7 @@ import sys
 import time
 
 from checks.harness.curating import command, deposit, searched
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import paused
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library
@@ -23,7 +24,7 @@ with staged("--labs", 1) as mesh:
     need("deposit 2", mesh.deposit(0, library([99]).encode()) == 201 if "control" in sys.argv else deposit(mesh, 30, "--replace=1"))
     time.sleep(3)
     stop(mesh, *nodes)
-    shutil.copytree(lab["data_dir"], mesh.folder / "later")
+    copy_folder(lab["data_dir"], mesh.folder / "later")
     go_back(mesh, nodes)
     for node in nodes:
         start(mesh, node)
@@ -34,7 +35,7 @@ with staged("--labs", 1) as mesh:
 
     stop(mesh, lab)
     shutil.rmtree(lab["data_dir"])
-    shutil.copytree(mesh.folder / "later", lab["data_dir"])
+    copy_folder(mesh.folder / "later", lab["data_dir"])
     start(mesh, lab)
     time.sleep(11)
     print("a complete answer has the run in the deposits", found := searched(mesh))

@@ -8,6 +8,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import paused, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number
@@ -29,13 +30,13 @@ with staged("--labs", 1) as mesh:
     with paused(*nodes):
         time.sleep(0.2)
         for node in nodes:
-            shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+            copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
     digest = deposit(mesh, 2)[1]["digest"]
     stop(mesh, *nodes)
     forget_tips(mesh)
     for node in nodes:
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+        copy_folder(mesh.folder / "backup" / node["name"], node["data_dir"])
         start(mesh, node)
     until_healthy(*nodes)
     done = until("the withdrawal", lambda: (done := mesh.run("withdraw", digest, "--yes", "--lab", "lab-0000")).returncode == 0 and done)

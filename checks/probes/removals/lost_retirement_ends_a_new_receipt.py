@@ -7,6 +7,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, paused
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, peptide_number
@@ -18,14 +19,14 @@ with staged("--labs", 1) as mesh:
     replicas, (lab,), file = mesh.nodes("directory"), mesh.nodes("lab"), library([1]).encode()
     until("a receipt", lambda: mesh.deposit(0, file) == 201)
     time.sleep(2)
-    shutil.copytree(replicas[0]["data_dir"], mesh.folder / "backup")
+    copy_folder(replicas[0]["data_dir"], mesh.folder / "backup")
     stop(mesh, lab), shutil.rmtree(lab["data_dir"])
     need("it is retired", mesh.run("admin", "retire", "lab-0000", 1, "--yes").returncode in (0, 3))
     time.sleep(4)
     with paused(*[] if "control" in sys.argv else mesh.nodes("gateway")):
         stop(mesh, *replicas)
         for replica in replicas:
-            shutil.rmtree(replica["data_dir"]), shutil.copytree(mesh.folder / "backup", replica["data_dir"]), start(mesh, replica)
+            shutil.rmtree(replica["data_dir"]), copy_folder(mesh.folder / "backup", replica["data_dir"]), start(mesh, replica)
         all_well(replicas)
         start(mesh, lab)
         status = within(20, lambda: (it := mesh.deposit(0, file)) in (201, 409) and it)

@@ -5,10 +5,10 @@ is removed, and the lab suspended, each with exit 0. Both backups are restored, 
 `control` leaves the administrator's folder alone. `--skip` does too, and leaves out the removals, whose repetition "matters only if" no node heard.
 Afterwards, `--lift` must end both removals."""
 import json
-import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -25,7 +25,7 @@ with founded(OperatedMesh) as mesh:
     earlier = len(acts.read_text().splitlines())
     mesh.admin("add-to-group", "consortium", "ada")
     mesh.admin("reinstate-lab", "lake")
-    shutil.copytree(mesh.admin_folder, mesh.folder / "later/admin")
+    copy_folder(mesh.admin_folder, mesh.folder / "later/admin")
     mesh.admin("remove-from-group", "consortium", "ada")
     mesh.admin("suspend-lab", "lake")
 

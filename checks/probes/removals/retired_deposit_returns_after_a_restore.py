@@ -9,6 +9,7 @@ import sys
 import time
 
 from checks.harness.faults import cut_off
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -26,7 +27,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
         until("a deposit", lambda number=number: mesh.deposit(0, library([number]).encode()) == 201)
         if number == (2 if "control" in sys.argv else 1):
             time.sleep(1)
-            shutil.copytree(replicas[0]["data_dir"], backup)
+            copy_folder(replicas[0]["data_dir"], backup)
     await_count(mesh, "lab-0000", 2)
     era = until("an answer", search)["coverage"]["era"]
     cut_off(mesh, [lab], ["*"])
@@ -40,7 +41,7 @@ with staged("--labs", 1, "--network-faults") as mesh:
     stop(mesh, *replicas)
     for node in replicas:
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(backup, node["data_dir"])
+        copy_folder(backup, node["data_dir"])
         mesh.restart(node)
     all_well(replicas)
     until("the new era", lambda: (answer := search()) and answer["coverage"]["era"] != era)

@@ -5,6 +5,7 @@ later disk turns up, whose ledger has the retirement. The retired file must give
 import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -16,7 +17,7 @@ with founded(OperatedMesh) as mesh:
     mesh.deposit("hill", 1)
     mesh.back_up()
     mesh.stop("hill")
-    shutil.copytree(data, mesh.folder / "earlier")
+    copy_folder(data, mesh.folder / "earlier")
     mesh.start("hill")
     mesh.deposit("hill", 2)
     mesh.admin("retire", "hill", 2, "--yes")
@@ -35,7 +36,7 @@ with founded(OperatedMesh) as mesh:
     need("another file gets the number", mesh.deposit("hill", 3)["deposit"] == 2)
 
     mesh.stop("hill")
-    shutil.copytree(data / "log", mesh.folder / "later/log", dirs_exist_ok=True)
+    copy_folder(data / "log", mesh.folder / "later/log", dirs_exist_ok=True)
     shutil.rmtree(data)
     shutil.move(mesh.folder / "later", data)
     mesh.start("hill")

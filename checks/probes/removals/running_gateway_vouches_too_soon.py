@@ -6,6 +6,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library
 from checks.harness.verdict import until
@@ -18,13 +19,13 @@ for _ in range(3):
         core = mesh.nodes("directory") + mesh.nodes("lab")
         time.sleep(2)
         for node in core:
-            shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+            copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
         until("A is saved", lambda: mesh.deposit(0, library([1]).encode()) == 201)
         time.sleep(4 if "control" in sys.argv else 0.05)
         stop(mesh, *core)
         forget_tips(mesh)
         for node in core:
-            shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+            shutil.rmtree(node["data_dir"]), copy_folder(mesh.folder / "backup" / node["name"], node["data_dir"])
             start(mesh, node)
         until("B is saved", lambda: mesh.deposit(0, library([2]).encode()) == 201)
         time.sleep(4)

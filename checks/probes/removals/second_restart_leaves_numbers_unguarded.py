@@ -5,6 +5,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import metric
 from checks.harness.scene import staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library
@@ -16,14 +17,14 @@ with staged("--labs", 1, binary=os.environ["SPECTRAMESH_OLD"]) as mesh:
     going_back = replicas + gateways + labs
     time.sleep(2)
     for node in going_back:
-        shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+        copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
     upgrade_stopped(mesh)
     time.sleep(3)
     until("A is saved", lambda: mesh.deposit(0, library([1]).encode()) == 201)
     stop(mesh, *going_back, *aggregators)
     forget_tips(mesh)
     for node in going_back:
-        shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+        shutil.rmtree(node["data_dir"]), copy_folder(mesh.folder / "backup" / node["name"], node["data_dir"])
         start(mesh, node)
     until("B is saved", lambda: mesh.deposit(0, library([2]).encode()) == 201)
     if "control" not in sys.argv:

@@ -5,6 +5,7 @@ import shutil, sys, tempfile, time
 from pathlib import Path
 
 from checks.harness.faults import part
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import entry
 from checks.harness.verdict import until
@@ -18,7 +19,7 @@ with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirector
     [lab], replicas = mesh.nodes("lab"), mesh.nodes("directory")
     assert mesh.deposit(0, entry("AEFVEVTK")) == 201
     for node in (lab, replicas[0]):
-        shutil.copytree(node["data_dir"], Path(backups, node["role"]))
+        copy_folder(node["data_dir"], Path(backups, node["role"]))
     assert mesh.deposit(0, entry("LVNELTEFAK")) == 201
     assert mesh.at_lab(0, "/v1/deposits/2", method="DELETE")[0] == 200
     until("the withdrawal is seen", lambda: mesh.ask("AEFVEVTK")[1].get("retired"))
@@ -38,7 +39,7 @@ with staged("--labs", 1, "--network-faults") as mesh, tempfile.TemporaryDirector
     time.sleep(1)
     for node in [*replicas, lab]:
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(Path(backups, node["role"]), node["data_dir"])
+        copy_folder(Path(backups, node["role"]), node["data_dir"])
         mesh.restart(node)
     time.sleep(12)
     print("a new file gets", receipt := mesh.at_lab(0, "/v1/deposits?name=new.mgf", entry("PEPTIDEWWK")))

@@ -6,6 +6,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library
 from checks.harness.users import listed
@@ -16,12 +17,12 @@ with staged("--labs", 1) as mesh:
     until("a receipt", lambda: mesh.deposit(0, library([1]).encode()) == 201)
     time.sleep(1)
     for node in replicas:
-        shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+        copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
     until("a receipt", lambda: mesh.deposit(0, library([2]).encode()) == 201)
     time.sleep(2)
     stop(mesh, *replicas, *others)
     for node in [] if "control" in sys.argv else replicas:
-        shutil.rmtree(node["data_dir"]), shutil.copytree(mesh.folder / "backup" / node["name"], node["data_dir"])
+        shutil.rmtree(node["data_dir"]), copy_folder(mesh.folder / "backup" / node["name"], node["data_dir"])
     for node in replicas + others:
         start(mesh, node)
     reply = within(40, lambda: (it := mesh.at_lab(0, "/v1/deposits/2", method="DELETE"))[0] not in (0, 503) and it, pause=0.2)

@@ -2,6 +2,7 @@
 first node is down and the second is up. No lab disk goes back. The withdrawn deposit must not be searched again."""
 import shutil, sys, tempfile, time
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import PEAKS, PRECURSORS, entry
 from checks.harness.verdict import until
@@ -10,7 +11,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh, tempfile.TemporaryDirecto
     first, second = mesh.nodes("lab")
     assert mesh.deposit(0, entry("PEPTIDEWWK")) == 201
     until("the deposit is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
-    shutil.copytree(mesh.nodes("directory")[0]["data_dir"], backup, dirs_exist_ok=True)
+    copy_folder(mesh.nodes("directory")[0]["data_dir"], backup, dirs_exist_ok=True)
 
     mesh.kill(second)
     time.sleep(0.5)
@@ -26,7 +27,7 @@ with staged("--labs", 1, "--lab-replicas", 2) as mesh, tempfile.TemporaryDirecto
     time.sleep(1)
     for replica in mesh.nodes("directory"):
         shutil.rmtree(replica["data_dir"])
-        shutil.copytree(backup, replica["data_dir"])
+        copy_folder(backup, replica["data_dir"])
         mesh.restart(replica)
     mesh.restart(second)
 

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.faults import cut_off, set_faults
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well, paused
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -29,7 +30,7 @@ with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, Threa
     until("the deposit", lambda: mesh.at_lab(0, "/v1/deposits?name=a.mgf&tissue=plasma", library([1]).encode())[0] in (200, 201))
     until("every node has it", lambda: all((rows := listed(mesh, node=nth)) and rows[0].get("context") for nth in range(3)))
     time.sleep(1)
-    shutil.copytree(replicas[0]["data_dir"], mesh.folder / "backup")
+    copy_folder(replicas[0]["data_dir"], mesh.folder / "backup")
     stop(mesh, others[1])
     mesh.restart(others[1])
     all_well(others)
@@ -44,7 +45,7 @@ with staged("--labs", 1, "--lab-replicas", 3, "--network-faults") as mesh, Threa
     for node in replicas:
         if "control" not in sys.argv:
             shutil.rmtree(node["data_dir"])
-            shutil.copytree(mesh.folder / "backup", node["data_dir"])
+            copy_folder(mesh.folder / "backup", node["data_dir"])
         mesh.restart(node)
     until("the later correction is confirmed", lambda: correct(others[0], tissue="serum") == 200)
     until("it is in force", lambda: shown() == {"tissue": "serum"})

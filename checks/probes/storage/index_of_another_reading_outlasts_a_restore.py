@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from checks.harness.curating import command
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import library, mgf, peptide_number, spectrum_of
 from checks.harness.verdict import need, until
@@ -25,11 +26,11 @@ with staged("--labs", 1) as mesh:
         if not index.is_symlink():
             index.symlink_to(index.rename(mesh.folder / "index-disk"))
         if back_up_as:
-            shutil.copytree(data, mesh.folder / back_up_as, symlinks=True)
+            copy_folder(data, mesh.folder / back_up_as, symlinks=True)
         if restore:
             forget_tips(mesh)
             shutil.rmtree(data)
-            shutil.copytree(mesh.folder / restore, data, symlinks=True)
+            copy_folder(mesh.folder / restore, data, symlinks=True)
         for file in index.iterdir() if restore == "later" and "control" in sys.argv else ():
             file.unlink()
         for node in nodes:

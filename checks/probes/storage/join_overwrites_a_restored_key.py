@@ -6,6 +6,7 @@ With `control`, the backup also has `node.toml`, which no guide lists."""
 import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library
@@ -22,7 +23,7 @@ with founded(OperatedMesh) as mesh:
     mesh.join("hill")
     send(1, "&country=Kenya")
     home, backup = mesh.folder / "hill", mesh.folder / "backup"
-    shutil.copytree(home / "data/log", backup / "data/log")
+    copy_folder(home / "data/log", backup / "data/log")
     for name in ["node.key", "node.pem", "authority.pem", "data/ledger", *["node.toml"] * ("control" in sys.argv)]:
         shutil.copy(home / name, backup / name)
     at_lab = ["--url", f"http://{mesh.http['hill']}", "--token", mesh.curators["hill"]]
@@ -32,7 +33,7 @@ with founded(OperatedMesh) as mesh:
 
     mesh.stop("hill")
     shutil.rmtree(home)
-    shutil.copytree(backup, home)
+    copy_folder(backup, home)
     mesh.invite("hill", replace=True)
     joined = mesh.try_to_join("hill")
     need("the machine joins", joined.returncode == 0)

@@ -9,6 +9,7 @@ import sys
 import time
 
 from checks.harness.client import bearer, opened
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import paused
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import entry, library, query_of
@@ -36,7 +37,7 @@ with staged("--labs", 1) as mesh:
     need("the second deposit", mesh.deposit(0, library([2]).encode()) == 201)
     time.sleep(3)
     stop(mesh, *nodes)
-    shutil.copytree(lab["data_dir"], mesh.folder / "later")
+    copy_folder(lab["data_dir"], mesh.folder / "later")
     go_back(mesh, nodes)
     for node in nodes:
         start(mesh, node)
@@ -45,7 +46,7 @@ with staged("--labs", 1) as mesh:
 
     stop(mesh, lab)
     shutil.rmtree(lab["data_dir"])
-    shutil.copytree(mesh.folder / "later", lab["data_dir"])
+    copy_folder(mesh.folder / "later", lab["data_dir"])
     start(mesh, lab)
     time.sleep(11)
     shown = until("the lab is mended", lambda: (reply := mesh.search([query_of("AEFVEVTK")], context=True))[0] == 200 and reply[1].get("deposits"))

@@ -3,6 +3,7 @@ and that lab is down. The gateway holds a later retirement of that lab, which it
 import shutil, time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import leader_of
 from checks.harness.scene import crash, staged
 from checks.harness.spectra import entry
@@ -25,14 +26,14 @@ def restored_without_a_file():
         folder, backup = Path(replicas[0]["data_dir"]), Path(replicas[0]["data_dir"] + ".backup")
         digest = (folder / "records/0/0").read_bytes()[55:87]
         until("no snapshot has the first record", lambda: (folder / "snapshot").exists() and digest not in (folder / "snapshot").read_bytes())
-        shutil.copytree(folder, backup, ignore=shutil.ignore_patterns("*draft"))
+        copy_folder(folder, backup, ignore=shutil.ignore_patterns("*draft"))
         (backup / "records/0/0").unlink()
         until("a deposit is retired", lambda: not mesh.run("admin", "retire", down["lab"], 5, "--yes").returncode)
         time.sleep(5)  # so that the gateways hear of it
         for node in replicas:
             crash(mesh, node)
             shutil.rmtree(node["data_dir"])
-            shutil.copytree(backup, node["data_dir"])
+            copy_folder(backup, node["data_dir"])
         for node in replicas:
             mesh.restart(node)
         until("another lab takes a deposit", lambda: mesh.deposit(1, entry("PEPTIDEWWK")) == 201, 60)

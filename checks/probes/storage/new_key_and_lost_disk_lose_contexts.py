@@ -9,6 +9,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -46,7 +47,7 @@ with founded(OperatedMesh) as mesh:
     mesh.stop("hill")
     shutil.move(mesh.folder / "disk/log", mesh.folder / "backup")
     shutil.rmtree(mesh.folder / "disk")
-    shutil.copytree(mesh.folder / "backup", mesh.folder / "disk/log")
+    copy_folder(mesh.folder / "backup", mesh.folder / "disk/log")
     mesh.start("hill")
     until("the deposit is searched again", lambda: mesh.search([1])[2].get(1))
     is_back = within(35, lambda: search(mesh).get("deposits") == {"hill": {"1": CORRECTED}})

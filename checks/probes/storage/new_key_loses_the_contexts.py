@@ -9,6 +9,7 @@ import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -42,10 +43,10 @@ with founded(OperatedMesh) as mesh:
         time.sleep(20)
 
     data = mesh.folder / "hill/data"
-    shutil.copytree(data / "log", mesh.folder / "log")
+    copy_folder(data / "log", mesh.folder / "log")
     mesh.stop("hill")
     shutil.rmtree(data)
-    shutil.copytree(mesh.folder / "log", data / "log")
+    copy_folder(mesh.folder / "log", data / "log")
     mesh.start("hill")
     until("the deposits are back", lambda: mesh.search([1, 2])[2] == {1: [("hill", 1)], 2: [("hill", 2)]})
     holds = within(40, has_contexts)

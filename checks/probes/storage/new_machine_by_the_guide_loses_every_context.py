@@ -8,6 +8,7 @@ With `control`, only the data disk is lost, and the node gets no new key.
 import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library
@@ -22,11 +23,11 @@ with founded(OperatedMesh) as mesh:
     until("a receipt", lambda: mesh.at_lab("hill", "/v1/deposits?name=a.mgf&country=Kenya", library([1]).encode())[0] in (200, 201))
     need("the context is saved", contexts() == [{"country": "Kenya"}])
     home, backup = mesh.folder / "hill", mesh.folder / "backup"
-    shutil.copytree(home, backup, ignore=shutil.ignore_patterns("data"))
-    shutil.copytree(home / "data/log", backup / "data/log")
+    copy_folder(home, backup, ignore=shutil.ignore_patterns("data"))
+    copy_folder(home / "data/log", backup / "data/log")
     mesh.stop("hill")
     shutil.rmtree(home)
-    shutil.copytree(backup, home)
+    copy_folder(backup, home)
     if "control" not in sys.argv:
         mesh.invite("hill", replace="--replace" in mesh.run("admin", "invite", "--help").stdout)
         joined = mesh.try_to_join("hill")

@@ -5,6 +5,7 @@ operating.md says. With `control`, it starts on the restored folder without a ne
 import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -16,11 +17,11 @@ with founded(OperatedMesh) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     home, backup = mesh.folder / "hill", mesh.folder / "backup"
-    shutil.copytree(home, backup, ignore=shutil.ignore_patterns("index", "drafts"))
+    copy_folder(home, backup, ignore=shutil.ignore_patterns("index", "drafts"))
     mesh.deposit("hill", 2)
     mesh.stop("hill")
     shutil.rmtree(home)
-    shutil.copytree(backup, home)
+    copy_folder(backup, home)
     if "control" not in sys.argv:
         mesh.invite("hill", replace=True)
         need("the machine joins", mesh.try_to_join("hill").returncode == 0)

@@ -7,6 +7,7 @@ import shutil
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import mgf, peptide_number
 from checks.harness.users import listed
@@ -29,7 +30,7 @@ def keeps_context(mesh, nth, disk):
     done = mesh.run(*deposit, "--skip-ion-check", "--organism", "human", "--tissue", "plasma", "--disease", "Ebola")
     need(f"the run is deposited: {done.stderr}", done.returncode == 0)
     number, backup = json.loads(done.stdout.splitlines()[-1])["deposit"], mesh.folder / f"backup{nth}"
-    shutil.copytree(node["data_dir"], backup) if disk == "old" else backup.mkdir()
+    copy_folder(node["data_dir"], backup) if disk == "old" else backup.mkdir()
     need("the correction", mesh.run("lab", "context", number, "--tissue", "serum", "--disease", "", "--lab", "lab-0000").returncode == 0)
     stop(mesh, node)
     shutil.rmtree(node["data_dir"])

@@ -12,6 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged, stop
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.verdict import need, until, within
@@ -35,13 +36,13 @@ def is_broken(disk, wan):
         (node,) = mesh.nodes("lab")
         until("the first receipt", lambda: send(mesh, 2, "new=true&disease=Ebola&country=LI"))
         stop(mesh, node)
-        shutil.copytree(node["data_dir"], mesh.folder / "backup")
+        copy_folder(node["data_dir"], mesh.folder / "backup")
         mesh.restart(node)
         until("the correction is confirmed", lambda: mesh.at_lab(0, "/v1/deposits/1/context", json.dumps(RIGHT).encode(), "PUT")[0] == 200)
         stop(mesh, node)
         shutil.rmtree(node["data_dir"])
         if disk == "old_disk":
-            shutil.copytree(mesh.folder / "backup", node["data_dir"])
+            copy_folder(mesh.folder / "backup", node["data_dir"])
         mesh.restart(node)
         if "control" in sys.argv:
             until("the node lists its deposits", lambda: mesh.at_lab(0, "/v1/deposits")[0] == 200)

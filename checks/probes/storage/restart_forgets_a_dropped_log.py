@@ -3,6 +3,7 @@
 A backup's snapshot has one damaged byte. The replicas wait, and the first is then restarted. With CONTROL=1 it is not."""
 import os, shutil, time
 from concurrent.futures import ThreadPoolExecutor
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import judge, need, until, within
@@ -30,7 +31,7 @@ def the_directory_still_waits():
         mesh.stop(*mesh.replicas)
         for replica in mesh.replicas:
             shutil.rmtree(mesh.folder / replica / "data")
-            shutil.copytree(snapshot.parent, mesh.folder / replica / "data")
+            copy_folder(snapshot.parent, mesh.folder / replica / "data")
         mesh.start(*mesh.replicas)
         until("it waits for the operator", lambda: "does not follow its snapshot" in (mesh.folder / "directory-0.log").read_text(), 10)
         if not os.environ.get("CONTROL"):

@@ -5,11 +5,11 @@ With `control`, it keeps running through that restore.
 """
 
 import json
-import shutil
 import sys
 import time
 
 from checks.harness.client import call
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -31,7 +31,7 @@ with founded(OperatedMesh) as mesh:
     (mesh.folder / "hill").rename(mesh.folder / "lost")
     mesh.invite("hill", replace="--replace" in mesh.run("admin", "invite", "--help").stdout)
     until("the new machine joins", lambda: mesh.try_to_join("hill").returncode == 0)
-    shutil.copytree(mesh.folder / "lost/data/log", mesh.folder / "hill/data/log")
+    copy_folder(mesh.folder / "lost/data/log", mesh.folder / "hill/data/log")
     mesh.start("hill")
     until("the deposit is back", lambda: mesh.search([1])[2] == {1: [("hill", 1)]})
     time.sleep(5)

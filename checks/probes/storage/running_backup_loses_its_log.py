@@ -4,6 +4,7 @@ The copy takes `snapshot` first and `log` last, and in between the replica saves
 With CONTROL=1 the copy takes `log` first."""
 import os, shutil, time
 from concurrent.futures import ThreadPoolExecutor
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import judge, need, until
@@ -31,7 +32,7 @@ def the_backup_has_what_came_before_it():
         withdraw(2)
         until("there is a new snapshot", lambda: (data / "snapshot").stat().st_ino != saved)
         time.sleep(3)
-        shutil.copytree(data / "records", backup / "records")
+        copy_folder(data / "records", backup / "records")
         shutil.copy(data / last, backup)
 
         need("the token works, and the block", mesh.search([7], token=new_token)[2].get(7) and not mesh.search([7])[2][7])

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from checks.harness.client import call
 from checks.harness.faults import part
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import all_well
 from checks.harness.ports import split
 from checks.harness.scene import staged, stop
@@ -34,7 +35,7 @@ def is_broken(scene, mesh, pool):
     listed = lambda node: (reply := call(node["status_url"] + "/v1/deposits?confirmed=true", token))[0] == 200 and reply[1]["deposits"]
     send_other = lambda: (reply := call(peers[0]["status_url"] + PATH, token, library(READINGS[3]).encode()))[0] in (200, 201) and reply[1]
     time.sleep(2)
-    shutil.copytree(replicas[0]["data_dir"], mesh.folder / "backup")
+    copy_folder(replicas[0]["data_dir"], mesh.folder / "backup")
 
     upload, request = socket.create_connection(split(first["status_url"].removeprefix("http://"))), message("POST", PATH, token, library(READINGS[2]).encode())
     upload.sendall(request[:-1])
@@ -54,7 +55,7 @@ def is_broken(scene, mesh, pool):
     stop(mesh, *replicas, *[first] * (scene == "dead"))
     for replica in replicas * (not is_control):
         shutil.rmtree(replica["data_dir"])
-        shutil.copytree(mesh.folder / "backup", replica["data_dir"])
+        copy_folder(mesh.folder / "backup", replica["data_dir"])
     part(mesh, ([first], ["*"]))
     for node in replicas:
         mesh.restart(node)

@@ -5,6 +5,7 @@ import shutil, sys, time
 
 from contextlib import suppress
 from pathlib import Path
+from checks.harness.folders import copy_folder
 from checks.harness.nodes import health, until_healthy
 from checks.harness.scene import staged, start, stop
 from checks.harness.spectra import entry
@@ -15,12 +16,12 @@ with staged("--labs", 1) as mesh:
     assert mesh.deposit(0, entry("PEPTIDEWWK")) == 201
     until("the deposit is searched", lambda: mesh.ask("PEPTIDEWWK")[0])
     for replica in replicas:
-        shutil.copytree(replica["data_dir"], mesh.folder / "backups" / replica["name"])
+        copy_folder(replica["data_dir"], mesh.folder / "backups" / replica["name"])
     assert mesh.at_lab(0, "/v1/deposits/1", method="DELETE")[0] == 200
     stop(mesh, node, *replicas)
     for replica in replicas:
         shutil.rmtree(replica["data_dir"])
-        shutil.copytree(mesh.folder / "backups" / replica["name"], replica["data_dir"])
+        copy_folder(mesh.folder / "backups" / replica["name"], replica["data_dir"])
         start(mesh, replica)
 
     ledger = Path(node["data_dir"], "ledger")

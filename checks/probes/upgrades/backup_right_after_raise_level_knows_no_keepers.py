@@ -8,6 +8,7 @@ import signal
 import sys
 import time
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import within
@@ -28,7 +29,7 @@ with founded(OperatedMesh, founder=os.environ["SPECTRAMESH_OLD"]) as mesh:
     mesh.stop(*KEEPERS, *mesh.replicas, how=signal.SIGKILL)
     for replica in mesh.replicas:
         shutil.rmtree(mesh.folder / replica / "data")
-        shutil.copytree(mesh.folder / "backup/directory", mesh.folder / replica / "data")
+        copy_folder(mesh.folder / "backup/directory", mesh.folder / replica / "data")
     mesh.start(*mesh.replicas, "hill")
     has_receipt = within(12, lambda: mesh.try_to_deposit("hill", 2)[0] in (200, 201))
     print("the revoked lab got a receipt:", has_receipt)

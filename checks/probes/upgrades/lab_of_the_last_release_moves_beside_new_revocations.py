@@ -2,9 +2,9 @@
 (SPECTRAMESH_OLD) then moves with its own `join`, and must deposit and be searched. Its old machine must not."""
 import json
 import os
-import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.verdict import need, until, within
@@ -27,7 +27,7 @@ with founded(OperatedMesh) as mesh:
 
     mesh.stop("hill")
     mesh.invite("hill", replace=True)
-    shutil.copytree(mesh.folder / "hill/data", mesh.folder / "new/data")
+    copy_folder(mesh.folder / "hill/data", mesh.folder / "new/data")
     join_and_start("new")
     mesh.deposit("new", 2)
     is_searched = within(12, lambda: all(mesh.search([1, 2])[2].values()))

@@ -3,9 +3,9 @@
 Under the release in SPECTRAMESH_OLD, a lab's only machine is replaced. All nodes are upgraded, and the new machine blocks a researcher. Then the old one
 starts again. With `control` this release does the replacing."""
 import os
-import shutil
 import sys
 
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
@@ -18,7 +18,7 @@ with founded(OperatedMesh, binary=OLD) as mesh:
     mesh.stop("hill")
     mesh.invite("hill", replace="control" in sys.argv)
     need("the new machine joins", mesh.try_to_join("hill", folder="new").returncode == 0)
-    shutil.copytree(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
+    copy_folder(mesh.folder / "hill/data/log", mesh.folder / "new/data/log")
     mesh.stop(*(others := list(mesh.running)))
     mesh.binary = BINARY
     mesh.start(*others, "new")

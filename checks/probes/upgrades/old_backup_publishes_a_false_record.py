@@ -6,6 +6,7 @@ import math, os, shutil, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.harness.faults import set_faults, with_shiftable_clocks
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.nodes import all_well, health, leader_of
 from checks.harness.scene import staged, start, stop
@@ -59,7 +60,7 @@ with staged("--labs", 1, "--lab-replicas", 2, "--network-faults", binary=OLD) as
         shift_clocks(-seconds, -seconds)
         os.kill(leader["pid"], signal.SIGCONT)
         time.sleep(1)
-        shutil.copytree(leader["data_dir"], mesh.folder / "backup")
+        copy_folder(leader["data_dir"], mesh.folder / "backup")
         part(mesh)
         numbers = [held.result(), taken.result()]
     saved = digest_of(mesh, far, min(numbers))
@@ -68,7 +69,7 @@ with staged("--labs", 1, "--lab-replicas", 2, "--network-faults", binary=OLD) as
     stop(mesh, *nodes)
     for node in replicas:
         shutil.rmtree(node["data_dir"])
-        shutil.copytree(mesh.folder / "backup", node["data_dir"])
+        copy_folder(mesh.folder / "backup", node["data_dir"])
     for node in nodes:
         node["argv"] = [BINARY, *node["argv"][-3:]]
         start(mesh, node)

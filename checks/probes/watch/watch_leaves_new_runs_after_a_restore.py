@@ -4,6 +4,7 @@ sent, and although a live library has those spectra too. It must be deposited on
 import shutil, sys, tempfile, time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import library
 from checks.harness.users import answering, listed, start_watch
@@ -21,10 +22,10 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
             need(f"{name} is deposited", answering(60, lambda: f"{name}: saved" in log.read_text(), watched / "tuesday.mgf"))
             time.sleep(1)
         if not backup.exists():
-            shutil.copytree(folder, backup)
+            copy_folder(folder, backup)
     (watched / "tuesday.mgf").unlink()
     shutil.rmtree(folder)
-    shutil.copytree(backup, folder)
+    copy_folder(backup, folder)
     with staged(folder=folder) as mesh:
         put("wednesday.mgf", 300), put("control.mgf", 400, standards=[])
         start_watch(mesh, watched, log, "--settle", 1)

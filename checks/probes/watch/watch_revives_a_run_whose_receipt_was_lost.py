@@ -3,6 +3,7 @@ stopped. The curator withdraws the deposit, the lab and the directory go back to
 import shutil, subprocess, sys, tempfile
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.relays import SharedLink
 from checks.harness.scene import staged
@@ -38,7 +39,7 @@ with tempfile.TemporaryDirectory() as scratch:
 
     with staged("--labs", 1, folder=folder):
         pass
-    shutil.copytree(folder, backup)
+    copy_folder(folder, backup)
     with staged(folder=folder) as mesh:
         lab = mesh.layout["labs"][0]["deposit_url"].removeprefix("http://")
         watcher = watch(LosesReceipts(lab).address)
@@ -47,7 +48,7 @@ with tempfile.TemporaryDirectory() as scratch:
         digest = listed(mesh)[0]["digest"]
         withdraw()
     shutil.rmtree(folder)
-    shutil.copytree(backup, folder)
+    copy_folder(backup, folder)
     with staged(folder=folder) as mesh:
         withdraw()
         watch(lab)

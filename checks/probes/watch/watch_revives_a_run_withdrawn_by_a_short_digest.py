@@ -4,6 +4,7 @@ with the 12 digits that `lab deposits` shows. The control is `watch_revives_a_ru
 import shutil, subprocess, sys, tempfile
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.machine import BINARY
 from checks.harness.relays import SharedLink
 from checks.harness.scene import staged
@@ -39,7 +40,7 @@ with tempfile.TemporaryDirectory() as scratch:
 
     with staged("--labs", 1, folder=folder):
         pass
-    shutil.copytree(folder, backup)
+    copy_folder(folder, backup)
     with staged(folder=folder) as mesh:
         lab = mesh.layout["labs"][0]["deposit_url"].removeprefix("http://")
         watcher = watch(LosesReceipts(lab).address)
@@ -48,7 +49,7 @@ with tempfile.TemporaryDirectory() as scratch:
         digest = listed(mesh)[0]["digest"][:12]
         need("it is withdrawn", withdraw().returncode == 0)
     shutil.rmtree(folder)
-    shutil.copytree(backup, folder)
+    copy_folder(backup, folder)
     with staged(folder=folder) as mesh:
         print(repeated := withdraw())
         watch(lab)

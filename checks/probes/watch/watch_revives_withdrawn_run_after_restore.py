@@ -4,6 +4,7 @@ deposits the withdrawn run again, although it ran during the withdrawal, has its
 import shutil, sys, tempfile, time
 from pathlib import Path
 
+from checks.harness.folders import copy_folder
 from checks.harness.scene import staged
 from checks.harness.spectra import library, peptide_number
 from checks.harness.users import hits_of, listed, start_watch
@@ -16,7 +17,7 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
     withdraw = lambda digest: need("it is withdrawn", mesh.run("withdraw", digest, "--yes", "--lab", "lab-0000").returncode == 0)
     with staged("--labs", 1, folder=folder):
         pass
-    shutil.copytree(folder, backup)
+    copy_folder(folder, backup)
     with staged(folder=folder) as mesh:
         for number, name in enumerate(runs):
             Path(scratch, name).mkdir()
@@ -28,7 +29,7 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         control.terminate(), control.wait(), watch("control")
         time.sleep(30)
     shutil.rmtree(folder)
-    shutil.copytree(backup, folder)
+    copy_folder(backup, folder)
     with staged(folder=folder) as mesh:
         [*map(withdraw, digests)]
         [*map(watch, runs)]
