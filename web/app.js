@@ -75,18 +75,18 @@ function forget() {
 async function open(file, signal, notes = []) {
   const spectra = [];
   const problems = [];
-  let digest;
+  let digest, warnings;
   // Whoever chooses a file beside a finished result wants a new search.
   if (run?.isFinished) forgetSavedRun();
   forget();
   try {
-    digest = await readFile(file, (entries) => {
+    ({ digest, warnings } = await readFile(file, (entries) => {
       for (const { spectrum, problem } of entries) {
         if (spectrum) spectra.push(spectrum);
         else problems.push(problem);
       }
       say("notice", `Reading ${file.name}… ${counted(spectra.length, "spectrum", "spectra")} so far.`);
-    }, signal);
+    }, signal));
   } catch (error) {
     if (signal.aborted) return;
     say("notice", "");
@@ -95,6 +95,7 @@ async function open(file, signal, notes = []) {
     throw new Error(`${file.name} cannot be read, and nothing was searched.\n${why}`, { cause: error });
   }
   if (signal.aborted) return;
+  notes.push(...warnings.slice(0, 5));
   if (problems.length > 0) {
     notes.push(`${counted(problems.length, "entry was", "entries were")} left out:`, ...problems.slice(0, 5));
     if (/"[^"]*\d,\d/.test(problems[0])) notes.push("Write numbers with decimal points.");
@@ -103,7 +104,7 @@ async function open(file, signal, notes = []) {
     notes.push("The settings have changed since this file was last searched, so it starts afresh.");
   }
   say("notice", spectra.length > 0 ? notes.join("\n") : "");
-  byId("notice").classList.toggle("warning", problems.length > 0);
+  byId("notice").classList.toggle("warning", problems.length + warnings.length > 0);
   if (spectra.length === 0) throw new Error([`${file.name} has no MS2 spectrum that can be searched.`, ...notes].join("\n"));
   await start({ name: file.name, file, digest, spectra, leftOut: problems.length }, signal);
 }

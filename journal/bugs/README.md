@@ -41,7 +41,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | W230 | [A node that reaches the directory but no peer answers a blocked researcher](W230-node-without-peers-ignores-a-noted-block.md) |
-| W233 | [The web page does not warn of a DIA run](W233-page-is-silent-about-a-dia-run.md) |
 | W234 | [A library's q-value with a decimal comma passes the cut](W234-q-value-with-a-comma-passes-the-cut.md) |
 | W235 | [A DDA run with windows over 4.5 m/z is called DIA](W235-wide-dda-window-is-called-dia.md) |
 | W191 | [Stored entries that name no peptide can crowd a match out of the ten hits](W191-nameless-entries-crowd-matches-out.md) |
@@ -115,6 +114,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K18, K19 | [Isomers that few ions tell apart are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | W231 | [A USI with a placeholder for its collection takes a run's name out of the lab](W231-placeholder-usi-names-a-private-run.md) |
 | W232 | [`identify --variants` calls peptides of the background confident variants](W232-variants-ignore-the-background.md) |
+| W233 | [The web page does not warn of a DIA run](W233-page-is-silent-about-a-dia-run.md) |
 | W236 | [The checksums of a Parquet file's pages are not checked](W236-parquet-checksums-are-not-checked.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |

@@ -1,6 +1,6 @@
 # W233: The web page does not warn of a DIA run
 
-It is open.
+It is fixed.
 
 ## How it shows
 
@@ -8,12 +8,12 @@ For a real diaPASEF run the page says "Complete" and "No covered lab holds a sim
 
 ## Cause
 
-The readers count such spectra in `Remarks::dia_spectra`, and the page does not show that warning.
+The readers count such spectra in `Remarks::dia_spectra`, and the page did not show that warning.
 
-## Leads
+## Fix
 
-Pass the reader's warnings about the whole file from the page's engine to its notice.
+The page's engine hands over all of the reader's warnings, as `search` and Python do, and the notice shows the first five. Those about the whole file come first. So the page now also warns of profile scans and of a file that may be cut off.
 
 ## Tests
 
-`page_is_silent_about_a_dia_run.py` is expected to fail, and its control to pass.
+`page_is_silent_about_a_dia_run.py` failed before the fix.

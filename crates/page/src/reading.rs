@@ -38,8 +38,17 @@ enum Entry {
     Problem(String),
 }
 
-/// Tells of every entry, and returns a digest of them all. A file that is cut off is a failure.
-pub fn read(host: impl Host, name: &str) -> Result<String, Failure> {
+/// What is known of a file once it has been read to its end.
+#[derive(Serialize)]
+pub struct WholeFile {
+    /// Of all entries.
+    digest: String,
+    /// Those of `spectramesh search`, with the ones about the whole file first.
+    warnings: Vec<String>,
+}
+
+/// Tells of every entry. A file that is cut off is a failure.
+pub fn read(host: impl Host, name: &str) -> Result<WholeFile, Failure> {
     let (mut reader, mut digest) = (formats::read_queries(host, name)?, blake3::Hasher::new());
     loop {
         let (mut entries, mut body, mut failure) = (Vec::new(), Vec::new(), None);
@@ -60,8 +69,12 @@ pub fn read(host: impl Host, name: &str) -> Result<String, Failure> {
         tell(host, "entries", &entries, &body);
         match failure {
             Some(problem) => return Err(problem.into()),
-            None if entries.len() < ENTRIES_AT_ONCE => return Ok(digest.finalize().to_string()),
+            None if entries.len() < ENTRIES_AT_ONCE => break,
             None => {}
         }
     }
+    let mut warnings = reader.warnings();
+    warnings.sort_by_key(|warning| warning.entry.is_some());
+    let warnings = warnings.iter().map(ToString::to_string).collect();
+    Ok(WholeFile { digest: digest.finalize().to_string(), warnings })
 }
