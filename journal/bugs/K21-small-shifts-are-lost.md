@@ -1,6 +1,6 @@
 # K21: A small shift that few ions show passes for an isotope peak
 
-It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest is open.
+It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest is [an inherent limit](../../docs/reference/inherent-limits.md).
 
 An engine takes a deamidation for an isotope peak, and states no difference in mass. Unless three sharp peaks showed the shift, the plain peptide was saved. That always happened to an ion trap's spectra, and with `--skip-ion-check`.
 So it did to a disulfide, and to `K[170]` without a calculated mass.
@@ -8,7 +8,7 @@ So it did to a disulfide, and to `K[170]` without a calculated mass.
 ## The run's own precision
 
 The two precursors are 0.019 Da apart, which is 13 ppm at 1,500 Da. Thirteen real runs have deviations of 0.3 to 2.8 ppm around biases of -4.7 to 3.9 ppm. So a fixed tolerance cannot tell the two apart, and a run's own errors can.
-`identifications/precision.rs` takes their median and spread from the matches on monoisotopic peaks. A match is left out if another form is 20 times likelier by its precursor, and explains one more peak.
+`peptide/precision.rs` takes their median and spread from the matches on monoisotopic peaks. A match is left out if another form is 20 times likelier by its precursor, and explains one more peak.
 
 We took the deamidation out of 55 labels, and kept 1,970 other labels as they were. The ion trap is made by moving the real peaks by up to 0.25.
 
@@ -29,11 +29,22 @@ Nearly all the other labels that go have the motif NG, which deamidates most rea
 
 Odds from 3 to 3,000 changed these by at most three. All rows were measured on the same data, and none was held back. The 55 come from one run that is good to 1 ppm, and Sage had chosen them with the same precursors, so the gain is a best case.
 
-## What is left
+## Libraries and small runs
 
-- The rule needs 20 matches in a run, and precursors that are measured to a few ppm. A library gets only the check of its ions, since its entries come from many runs.
-- In a table of nothing but hidden deamidations, no match shows the run's errors. There 43 of 103 still pass, where 45 did.
+At first the rule needed 20 matches on monoisotopic peaks, and a library got only the check of its ions. That threw evidence away. Both now get the usual errors: no bias, and a deviation of 4 ppm, which spans the biases of the thirteen runs. We tried no other value.
+
+| Spectra | Hidden deamidations saved, before | Now | Other labels left out, before | Now | Of those, without NG, before | Now |
+|---|---|---|---|---|---|---|
+| The same labels as a library | 13 of 55 | 6 | 40 of 1,970 | 49 | 1 | 6 |
+| Tables of nothing but hidden deamidations | 43 of 103 | 26 | | | | |
+
+## Why the rest has no cure
+
+The ions that lack the site are the same for both forms. Those that have it differ by 0.019 Da from the plain peptide's isotope peaks, which a precursor on an isotope peak does produce, and a spectrum may lack them altogether.
+The precursors differ by 0.019 Da too, which is 6 ppm at 3,000 Da. So one list of peaks, with one precursor, can be the deamidated peptide measured exactly, or the plain one measured 6 ppm low.
+A rule that leaves it out in the first case does so in the second, and [loses a true match](K26-true-matches-are-lost.md). The tables above show that trade: each stricter rule cost several labels for one more deamidation.
+Survey scans would decide more cases, and we do not read them. They cannot decide all, since MGF and libraries have none, and the two forms can elute together.
 
 ## Tests
 
-`a_precise_run_tells_a_deamidation_from_an_isotope_peak_by_its_precursor`, and on real runs `a_runs_own_precision_finds_most_of_the_deamidations_that_its_ions_do_not` and `most_matches_whose_deamidation_was_not_reported_are_left_out`.
+`a_precise_run_tells_a_deamidation_from_an_isotope_peak_by_its_precursor` and `a_precursor_and_one_ion_show_a_deamidation_in_an_entry`, and on real runs `a_library_loses_most_of_its_hidden_deamidations_and_few_true_entries`, `a_runs_own_precision_finds_most_of_the_deamidations_that_its_ions_do_not` and `most_matches_whose_deamidation_was_not_reported_are_left_out`.

@@ -41,10 +41,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | W230 | [A node that reaches the directory but no peer answers a blocked researcher](W230-node-without-peers-ignores-a-noted-block.md) |
-| W234 | [A library's q-value with a decimal comma passes the cut](W234-q-value-with-a-comma-passes-the-cut.md) |
-| W235 | [A DDA run with windows over 4.5 m/z is called DIA](W235-wide-dda-window-is-called-dia.md) |
 | W191 | [Stored entries that name no peptide can crowd a match out of the ten hits](W191-nameless-entries-crowd-matches-out.md) |
-| K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
@@ -64,6 +61,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K25 | [A text file that is cut exactly between two entries is saved as whole](K25-file-cut-between-entries-is-saved.md) |
 | M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | K20 | [A table's row is saved on another peptide's spectrum](K20-row-is-saved-on-another-spectrum.md) |
+| K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
 | K26 | [A true match is left out of a deposit](K26-true-matches-are-lost.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
@@ -115,6 +113,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W231 | [A USI with a placeholder for its collection takes a run's name out of the lab](W231-placeholder-usi-names-a-private-run.md) |
 | W232 | [`identify --variants` calls peptides of the background confident variants](W232-variants-ignore-the-background.md) |
 | W233 | [The web page does not warn of a DIA run](W233-page-is-silent-about-a-dia-run.md) |
+| W234 | [A q-value with a decimal comma passed the cut](W234-q-value-with-a-comma-passes-the-cut.md) |
+| W235 | [A DDA run with windows over 4.5 m/z was called DIA](W235-wide-dda-window-is-called-dia.md) |
 | W236 | [The checksums of a Parquet file's pages are not checked](W236-parquet-checksums-are-not-checked.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |

@@ -1,19 +1,16 @@
-# W235: A DDA run with windows over 4.5 m/z is called DIA
+# W235: A DDA run with windows over 4.5 m/z was called DIA
 
-It is open.
-
-## How it shows
-
-A real data-dependent run of an LTQ Orbitrap, `Rpal_01-mzRefinement.mzML` of Galaxy-P's test data, has windows of 5 m/z. `search` says of all its 85 spectra that their precursor is not a peptide's, and advises deconvolution. It still searches them.
+A real data-dependent run of an LTQ Orbitrap, `Rpal_01-mzRefinement.mzML` of Galaxy-P's test data, has windows of 5 m/z. `search` said of all its 85 spectra that their precursor is not a peptide's, and advised deconvolution.
 
 ## Cause
 
-`Acquisition::is_dia` in `formats` judges by the width alone if that is over 4.5 m/z.
+`Acquisition::is_dia` in `formats` judged by the width alone if that was over 4.5 m/z.
 
-## Leads
+## Fix
 
-This run has 75 different centres, and its filter lines have Thermo's `d` for a dependent scan. Either could clear a window of moderate width.
+A scan whose filter line has Thermo's `d` is dependent, at any width. For other scans the width alone decides only above 15 m/z. Up to that, a run is DIA if it repeats its windows, which every whole DIA run does.
+The cost is that an excerpt of under two cycles of such a run gets no warning. The real run was not at hand for the fix, so the tests stage its windows.
 
 ## Tests
 
-`wide_dda_window_is_called_dia.py` is expected to fail, and its control to pass.
+`a_run_of_wide_or_fixed_windows_gets_a_warning_of_dia`, `a_scan_that_thermo_calls_dependent_is_never_dia`, and the probe `wide_dda_window_is_called_dia`.

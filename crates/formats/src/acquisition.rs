@@ -14,6 +14,8 @@ pub struct Acquisition {
     pub isolation_width: Option<f64>,
     /// Most of the file's spectra so far repeat an earlier one's isolation window, and so does this.
     pub is_in_cycle: bool,
+    /// The file says that the instrument chose the precursor from a survey scan.
+    pub is_dependent: bool,
 }
 
 /// It follows a count of spectra.
@@ -46,9 +48,11 @@ impl WindowCycle {
 impl Acquisition {
     /// Whether it was measured by data-independent acquisition, as far as the file shows.
     pub fn is_dia(&self) -> bool {
-        /// Data-dependent methods isolate at most this much of the m/z range.
-        const WIDEST_DDA_WINDOW: f64 = 4.5;
-        self.is_in_cycle || self.isolation_width.is_some_and(|width| width > WIDEST_DDA_WINDOW)
+        /// Data-dependent methods have windows of several m/z too. Up to this width, only the
+        /// cycle tells the two apart.
+        const WIDEST_DDA_WINDOW: f64 = 15.0;
+        let is_wide = self.isolation_width.is_some_and(|width| width > WIDEST_DDA_WINDOW);
+        !self.is_dependent && (self.is_in_cycle || is_wide)
     }
 
     /// Most formats cannot say that a spectrum is the raw signal. Its points then lie close together
@@ -70,7 +74,9 @@ impl Acquisition {
     }
 
     /// Thermo's filter line, as in `ITMS + c NSI d Full ms2 445.12@cid35.00`, starts with the analyser.
+    /// Its `d` marks a dependent scan.
     pub(crate) fn read_filter_line(&mut self, line: &str) {
+        self.is_dependent |= line.split(' ').any(|word| word == "d");
         match line.split(' ').next() {
             Some("ITMS") => self.ion_trap = Some(true),
             Some("FTMS" | "ASTMS" | "TOFMS") => self.ion_trap = Some(false),

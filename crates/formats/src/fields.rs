@@ -124,9 +124,22 @@ pub(crate) fn names_a_q_value(key: &[u8]) -> bool {
         && Q_VALUE.split(' ').any(|name| letters().eq(name.bytes()))
 }
 
-/// Tools write a negative number or a word where they have none.
-pub(crate) fn q_value(text: &[u8]) -> Option<f64> {
-    number("the q-value", text).ok().filter(|&it| it >= 0.0)
+/// An entry's or a match's q-value, or why it cannot be held against a cut.
+pub(crate) type QValue = Result<f64, Fault>;
+
+/// Tools write a negative number or a word where they have none. Anything else with a digit, such
+/// as `0,5` or `50%`, is meant as a q-value, and must not pass for a missing one.
+pub(crate) fn q_value(text: &[u8]) -> Option<QValue> {
+    match fast_float2::parse::<f64, _>(unquote(text.trim_ascii())) {
+        Ok(value) => (value >= 0.0).then_some(Ok(value)),
+        Err(_) => text.iter().any(u8::is_ascii_digit).then(|| {
+            Err(Fault::Cell(format!(
+                "the q-value \"{}\" is not a number. Write it as in 0.005, or give \
+                 `spectramesh deposit` --prefiltered if the file holds only accepted matches",
+                excerpt(text)
+            )))
+        }),
+    }
 }
 
 pub(crate) fn is_comment(line: &[u8]) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::fields::{self, Charge, is, split_at, starts_with};
+use crate::fields::{self, Charge, QValue, is, split_at, starts_with};
 use crate::format::{ends_in_xml, is_of_a_joined_file};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
@@ -54,7 +54,7 @@ struct Attributes {
     proforma: Option<String>,
     stripped_sequence: Option<String>,
     decoy: Option<bool>,
-    q_value: Option<f64>,
+    q_value: Option<QValue>,
     /// What each [`Listing`] makes the entry. The first that is there decides.
     proteins: [Option<Proteins>; 3],
     /// The last "other attribute name" was that of a list of proteins.
@@ -89,8 +89,11 @@ impl Attributes {
             b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
             b"MS:1000885" => self.add_proteins(Listing::Accession, value, readers),
             b"MS:1000886" if is_after_030 => self.add_proteins(Listing::Name, value, readers),
-            _ if is_q_value_term(accession) => self.q_value = fields::q_value(value),
-            b"MS:1003276" if self.q_value_follows => self.q_value = fields::q_value(value),
+            _ if is_q_value_term(accession)
+                || (accession == b"MS:1003276" && self.q_value_follows) =>
+            {
+                self.q_value = fields::q_value(value).or(self.q_value.take());
+            }
             b"MS:1003275" => {
                 self.q_value_follows = fields::names_a_q_value(value);
                 self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy");
@@ -136,7 +139,7 @@ impl Attributes {
         self.theoretical_mz = self.theoretical_mz.or(set.theoretical_mz);
         self.neutral_mass = self.neutral_mass.or(set.neutral_mass);
         self.charge = self.charge.or(set.charge);
-        self.q_value = self.q_value.or(set.q_value);
+        self.q_value = self.q_value.take().or_else(|| set.q_value.clone());
         self.announced_peaks = self.announced_peaks.or(set.announced_peaks);
         self.proforma = self.proforma.take().or_else(|| set.proforma.clone());
         self.stripped_sequence =

@@ -252,15 +252,17 @@ impl<'a> Records<'a> {
     /// Nothing for a sound entry that is left out all the same.
     pub fn library_item(&mut self, record: Record) -> Result<Option<LibraryItem>, Finding> {
         let Self { file, format, rules, max_q, remarks, .. } = self;
-        let is_above_cut =
-            record.q_value.zip(*max_q).is_some_and(|(q_value, max_q)| q_value > max_q);
-        if is_above_cut
-            && !record.decoy
-            && record.may_be_cut.is_none()
-            && rules.readers > Readers::Of040
-        {
-            remarks.above_max_q += 1;
-            return Ok(None);
+        let is_cut = !record.decoy && record.may_be_cut.is_none() && rules.readers > Readers::Of040;
+        match record.q_value.clone().zip(*max_q).filter(|_| is_cut) {
+            Some((Ok(q_value), max_q)) if q_value > max_q => {
+                remarks.above_max_q += 1;
+                return Ok(None);
+            }
+            Some((Err(fault), _)) => {
+                remarks.unreadable_q_values += 1;
+                return Err(record.finding(fault));
+            }
+            _ => {}
         }
         remarks.note_profile(record.acquisition);
         record.into_library_item(*format, rules, file, remarks)

@@ -2,10 +2,10 @@
 
 use spectra::{Entry, Spectrum};
 
-use crate::fields::Charge;
+use crate::fields::{self, Charge, QValue};
 use crate::numbered_names::NumberedName;
 use crate::peak_list::PeakList;
-use crate::peptide::{FixedModification, Peptide, PeptideError, Rival};
+use crate::peptide::{FixedModification, Peptide, PeptideError, rival_in_entry};
 use crate::problem::{Fault, Finding};
 use crate::protein_fields::ProteinFields;
 use crate::proteins::Proteins;
@@ -102,7 +102,7 @@ pub(crate) struct Record {
     pub peptide: Option<Result<Peptide, Fault>>,
     pub usi: Option<String>,
     /// Of the match that the entry was made from.
-    pub q_value: Option<f64>,
+    pub q_value: Option<QValue>,
     pub decoy: bool,
     pub may_be_decoy: bool,
     /// A decoy mark that was not understood. The entry can be searched, but not deposited.
@@ -164,10 +164,15 @@ impl Record {
 
     /// Takes the value of a field called `decoy`.
     pub fn add_decoy_mark(&mut self, mark: &[u8], readers: Readers) {
-        match crate::fields::marks_a_decoy(mark, readers) {
+        match fields::marks_a_decoy(mark, readers) {
             Ok(decoy) => self.decoy |= decoy,
             Err(fault) => self.unclear_mark = Some(fault),
         }
+    }
+
+    /// Of several, the last counts.
+    pub fn add_q_value(&mut self, text: &[u8]) {
+        self.q_value = fields::q_value(text).or(self.q_value.take());
     }
 
     /// For when all its fields have been read.
@@ -282,7 +287,7 @@ impl Record {
             if is_current
                 && let Some(own_mz) = peptide.mz_in_place_of(spectrum.precursor_mz, charge)
             {
-                if let Some(rival) = Rival::in_entry(&peptide, &spectrum, charge) {
+                if let Some(rival) = rival_in_entry(&peptide, &spectrum, charge) {
                     remarks.other_forms += 1;
                     remarks
                         .list(file, || self.finding(Fault::OtherForm { peptide: name(), rival }));

@@ -13,6 +13,8 @@ pub struct Remarks {
     pub other_forms: u64,
     /// Those that were left out for their own q-values.
     pub above_max_q: u64,
+    /// Those that are faulty only because their q-values cannot be held against the cut.
+    pub unreadable_q_values: u64,
     /// Spectra that are the raw signal, and not centroids.
     pub profile_spectra: u64,
     /// Query spectra of data-independent acquisition.

@@ -258,7 +258,7 @@ impl Columns {
             }
             _ => return Err(Fault::Cell(row.complaint(self.decoy, "is neither 0 nor 1"))),
         }
-        record.q_value = row.number(self.q_value).map_err(Fault::Cell)?;
+        record.q_value = row.number(self.q_value).map_err(Fault::Cell)?.map(Ok);
         record.precursor_mz = row.number(self.precursor).map_err(Fault::Cell)?;
         record.charge = Charge::parse(row.bytes(self.charge).unwrap_or_default())?;
         Ok(())

@@ -125,7 +125,7 @@ pub fn cuts_otherwise(library: &Input, name: &str, max_q: Option<f64>) -> anyhow
     let count_above = |max_q| {
         let mut items = formats::read_library(library.rewound()?, name)?.with_max_q(max_q);
         items.by_ref().for_each(drop);
-        anyhow::Ok(items.remarks().above_max_q)
+        anyhow::Ok(items.remarks().above_max_q + items.remarks().unreadable_q_values)
     };
     let usual = count_above(Some(DEFAULT_MAX_Q))?;
     let is_laxer = max_q.is_none_or(|max_q| max_q > DEFAULT_MAX_Q);

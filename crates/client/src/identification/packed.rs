@@ -70,6 +70,7 @@ pub(super) struct AcquisitionFields {
     ion_trap: Option<bool>,
     isolation_width: Option<f64>,
     is_in_cycle: bool,
+    is_dependent: bool,
 }
 
 #[derive(Serialize, Deserialize)]

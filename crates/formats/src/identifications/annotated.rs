@@ -4,10 +4,9 @@ use std::collections::HashMap;
 
 use super::checks::{Checked, objection};
 use super::locate::Location;
-use super::precision::Precision;
 use super::row::Match;
 use crate::fields::Charge;
-use crate::peptide::{Composition, Tolerance};
+use crate::peptide::{Composition, Precision, Tolerance};
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, Record};
@@ -96,11 +95,10 @@ impl<'a> AnnotatedRun<'a> {
         let is_contradicted = |it: &&(Match, _)| matches!(it.1, Location::Contradicted);
         let objection =
             objection(best(), unlocated.iter().filter(is_contradicted).count(), tolerance);
-        if let Some(precision) = Precision::of_run(best().filter_map(|it| it.measured.as_ref())) {
-            for (_, checked) in located.values_mut().flatten() {
-                let by_precursor = || precision.rival_of(checked.measured.as_ref()?, tolerance);
-                checked.unreported = checked.unreported.or_else(by_precursor);
-            }
+        let precision = Precision::of_run(best().filter_map(|it| it.measured.as_ref()));
+        for (_, checked) in located.values_mut().flatten() {
+            let by_precursor = || precision.rival_of(checked.measured.as_ref()?, tolerance);
+            checked.unreported = checked.unreported.or_else(by_precursor);
         }
         let left_out = LeftOut::default();
         Self { records, table_file, located, unlocated, tolerance, objection, left_out }

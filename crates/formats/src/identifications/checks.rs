@@ -1,12 +1,11 @@
 //! Holding a match against its engine's mass and its spectrum, and a table against its run.
 
 use super::TableRules;
-use super::precision::{Measured, median};
 use super::row::{ISOTOPE_STEP, MAX_PRECURSOR_DISAGREEMENT, Match};
 use crate::fields::Charge;
 use crate::peptide::{
-    Composition, EXACT_DA, Ions, PROTON, Peptide, PeptideError, Rival, SEARCH_TOLERANCE, Tolerance,
-    error_but_for_isotopes,
+    Composition, EXACT_DA, Ions, Measured, PROTON, Peptide, PeptideError, Rival, SEARCH_TOLERANCE,
+    Tolerance, median,
 };
 use crate::problem::Fault;
 use crate::readers::Readers;
@@ -64,11 +63,7 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
             checked.measured = parts.as_ref().filter(|_| is_weighed).map(|parts| {
                 let (excess, peaks) =
                     ((chosen - mz) * f64::from(charge), (!rules.skips_ions).then_some(peaks));
-                Measured {
-                    error: error_but_for_isotopes(excess) / mass,
-                    is_monoisotopic: steps.round() == 0.0,
-                    suspects: Rival::suspects(parts, mass, excess, charge, peaks),
-                }
+                Measured::new(parts, mass, excess, charge, peaks)
             });
             let parts = parts.filter(|_| !rules.skips_ions);
             checked.ions = parts.as_ref().map(|parts| Ions::count(parts, mass, charge, peaks));

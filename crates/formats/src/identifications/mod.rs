@@ -12,7 +12,6 @@ mod metadata;
 mod mzidentml;
 mod pepxml;
 mod pin_id;
-mod precision;
 mod ranks;
 mod role;
 mod row;

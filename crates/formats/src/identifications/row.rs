@@ -2,8 +2,9 @@
 
 use super::ranks::Rank;
 use super::scores::{Score, ScoreKind, is_match_q_value};
-use crate::fields::Charge;
+use crate::fields::{self, Charge};
 use crate::peptide::{Peptide, PeptideError};
+use crate::problem::Fault;
 use crate::reference::Reference;
 use crate::sheet::fold;
 
@@ -35,6 +36,8 @@ pub(super) struct Match {
     /// A value that was not understood. It matters only if the match passes.
     pub fault: Option<String>,
     pub q_value: Option<f64>,
+    /// It matters only if there is a cut.
+    pub unreadable_q_value: Option<Box<Fault>>,
     pub score: Option<Score>,
     /// Percolator's score. Higher is better.
     pub rescored: Option<f64>,
@@ -60,6 +63,11 @@ impl Match {
             // Of several, such as the engine's and Percolator's, the later is the one to go by.
             let q_value = value.trim().parse().ok().filter(|q: &f64| (0.0..=1.0).contains(q));
             self.q_value = q_value.or(self.q_value);
+            if q_value.is_none()
+                && let Some(Err(fault)) = fields::q_value(value.as_bytes())
+            {
+                self.unreadable_q_value = Some(Box::new(fault));
+            }
         } else if let Some(score) =
             ScoreKind::named(&name).and_then(|kind| kind.of(value.trim().parse().ok()?))
             && self.score.is_none_or(|earlier| score < earlier)

@@ -126,6 +126,12 @@ impl Table {
     }
 
     fn count_and_keep(&mut self, mut row: Match) -> Result<(), String> {
+        if let Some(fault) = row.unreadable_q_value.take()
+            && self.max_q.is_some()
+            && self.readers > Readers::Of040
+        {
+            return Err(fault.to_string());
+        }
         let counts = match has_rank_one(&row) {
             true => self.of_rank_one.entry(row.run.clone()).or_default(),
             false => &mut self.summary,

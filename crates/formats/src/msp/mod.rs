@@ -184,7 +184,7 @@ impl Header {
         } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
             record.add_decoy_mark(value, self.readers);
         } else if fields::names_a_q_value(key) {
-            record.q_value = fields::q_value(value);
+            record.add_q_value(value);
         } else {
             record.proteins.offer(key, value, self.readers);
         }

@@ -15,6 +15,7 @@ mod modification;
 mod notation;
 mod peptideshaker;
 mod placing;
+mod precision;
 mod precursor;
 mod rivals;
 mod site_list;
@@ -34,8 +35,9 @@ pub(crate) use self::modification::{mass_of, other_isomer, shift};
 use self::notation::Scanned;
 pub(crate) use self::notation::alternatives;
 use self::placing::Placing;
+pub(crate) use self::precision::{Measured, Precision, median, rival_in_entry};
 pub(crate) use self::precursor::{EXACT_DA, Mismatch, SEARCH_TOLERANCE};
-pub(crate) use self::rivals::{Rival, Suspect, error_but_for_isotopes};
+pub(crate) use self::rivals::Rival;
 pub(crate) use self::site_list::{Origin, SiteList};
 use crate::readers::Readers;
 

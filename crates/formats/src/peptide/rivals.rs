@@ -3,11 +3,9 @@
 
 use std::fmt;
 
-use spectra::Spectrum;
-
+use super::Composition;
 use super::ions::{MIN_IONS, TOLERANCES, Tolerance, count_explained, ions_of, ladder, strongest};
 use super::precursor::{EXACT_DA, ISOTOPE_STEP, MAX_DIFFERENCE_DA, SEARCH_TOLERANCE};
-use super::{Composition, PROTON, Peptide};
 use crate::readers::Readers;
 
 /// Under half of what parts a deamidation from an isotope step.
@@ -53,20 +51,6 @@ impl Suspect {
 
 impl Rival {
     pub const DEAMIDATION: f64 = 0.984_016;
-
-    /// For a library's entry.
-    pub fn in_entry(peptide: &Peptide, spectrum: &Spectrum, charge: u8) -> Option<Self> {
-        let (parts, mass) = (Composition::of(peptide.proforma()).ok()?, peptide.known_mass());
-        let excess = (spectrum.precursor_mz - PROTON) * f64::from(charge) - mass;
-        Self::find(
-            Readers::Current,
-            &parts,
-            mass,
-            [excess; 2],
-            charge,
-            [&spectrum.mz, &spectrum.intensity],
-        )
-    }
 
     /// One that both the precursor and the ions bear out. `excesses` say how much heavier than the
     /// peptide's `mass` the precursor was measured.

@@ -50,7 +50,7 @@ fn read(
         );
     }
     // A score of 0 passes any cut, and is spared the query.
-    if let Some(score) = fields::q_value(text(row, 7)?.as_bytes()).filter(|&it| it > 0.0)
+    if let Some(score) = fields::q_value(text(row, 7)?.as_bytes()).filter(|it| *it != Ok(0.0))
         && tables.contains(&"ScoreTypes")
         && is_q_value(database, &text(row, 8)?)?
     {

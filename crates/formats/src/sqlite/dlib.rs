@@ -52,14 +52,18 @@ fn read(
 }
 
 /// An elib has one for each run in which the precursor was found.
-fn q_value(database: &Database, notation: &str, charge: &str) -> rusqlite::Result<Option<f64>> {
+fn q_value(
+    database: &Database,
+    notation: &str,
+    charge: &str,
+) -> rusqlite::Result<Option<fields::QValue>> {
     let query = "SELECT PrecursorCharge, QValue, * FROM peptidescores
          INDEXED BY by_spectrum_peptidescores WHERE PeptideModSeq = ?1 LIMIT 1024";
     let q_values = database.rows(query, [notation], |row| {
         let is_of_entry = text(row, 0)? == charge;
         Ok(fields::q_value(text(row, 1)?.as_bytes()).filter(|_| is_of_entry))
     })?;
-    Ok(q_values.into_iter().flatten().min_by(f64::total_cmp))
+    Ok(q_values.into_iter().flatten().reduce(|lowest, next| Ok(lowest?.min(next?))))
 }
 
 /// As in a blib, the first residue's mass includes the N-terminus's.

@@ -41,6 +41,7 @@ fn an_mzml_says_how_a_scan_was_measured_and_may_give_only_its_window() {
         ion_trap: Some(false),
         isolation_width: Some(25.0),
         is_in_cycle: false,
+        is_dependent: false,
     };
     assert_eq!(query.acquisition, expected);
     assert_eq!(acquisition(&file("instrumentConfigurationRef='b'", "")).ion_trap, Some(true));
@@ -73,4 +74,22 @@ fn a_run_of_wide_or_fixed_windows_gets_a_warning_of_dia() {
     };
     assert!(warns("12.5", 60) && warns("2", 10));
     assert!(!warns("2", 50) && !warns("0.7", 60));
+    assert!(!warns("2.5", 60) && !warns("4.5", 50) && warns("2.5", 10));
+}
+
+#[test]
+fn a_scan_that_thermo_calls_dependent_is_never_dia() {
+    let dia_spectra = |filter: &str| {
+        let window = [("1000827", "612.5"), ("1000828", "12"), ("1000829", "12")];
+        let window = window.map(|(term, value)| parameter(term, value)).concat();
+        let front = format!("{}<precursorList><precursor>{window}", parameter("1000512", filter));
+        let one = scan(7, "", &plain_arrays()).replace("<precursorList><precursor>", &front);
+        queries(run_of(&one.repeat(9)))
+            .iter()
+            .flatten()
+            .filter(|it| it.acquisition.is_dia())
+            .count()
+    };
+    assert_eq!(dia_spectra("FTMS + c NSI d Full ms2 612.50@hcd30.00"), 0);
+    assert_eq!(dia_spectra("FTMS + c NSI Full ms2 612.50@hcd30.00"), 9);
 }

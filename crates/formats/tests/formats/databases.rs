@@ -178,3 +178,21 @@ fn a_lab_warns_of_a_database_whose_log_it_cannot_see() {
         );
     }
 }
+
+#[test]
+fn a_q_value_that_is_no_number_makes_its_entry_faulty() {
+    let files = [
+        blib(
+            "ALTER TABLE RefSpectra ADD score REAL DEFAULT '0,5';
+             ALTER TABLE RefSpectra ADD scoreType TINYINT DEFAULT 7;
+             CREATE TABLE ScoreTypes (id INTEGER PRIMARY KEY, scoreType TEXT);
+             INSERT INTO ScoreTypes VALUES (7, 'GENERIC Q-VALUE')",
+        ),
+        dlib(
+            "CREATE TABLE peptidescores AS SELECT PeptideModSeq, PrecursorCharge, '50%' AS QValue FROM entries",
+        ),
+    ];
+    for file in files {
+        crate::assert_problem(&library(file)[0], "is not a number");
+    }
+}

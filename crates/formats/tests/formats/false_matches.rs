@@ -93,3 +93,16 @@ fn joined_mzidentml_files_have_their_own_ids() {
     deposit(&[file("other", true), file("run", false)].join("\n"), &run_of(&[PEPTIDE]))
         .saves(&[PEPTIDE]);
 }
+
+#[test]
+fn a_q_value_in_xml_that_is_no_number_is_refused_if_there_is_a_cut() {
+    let file = crate::more_samples::MZIDENTML.replacen("value=\"0.001\"", "value=\"0,5\"", 1);
+    let read = |max_q, readers| {
+        let peptides = spectramesh_formats::PeptideRules { readers, ..Default::default() };
+        let rules = spectramesh_formats::TableRules { max_q, peptides, ..Default::default() };
+        spectramesh_formats::Identifications::read_with(file.as_bytes(), "file", rules).err()
+    };
+    use spectramesh_formats::Readers::{Current, Of040};
+    assert!(read(Some(0.01), Current).unwrap().to_string().contains("\"0,5\" is not a number"));
+    assert!(read(None, Current).is_none() && read(Some(0.01), Of040).is_none());
+}

@@ -75,6 +75,25 @@ fn an_entry_whose_ions_show_another_form_is_left_out_and_the_next_keeps_its_inde
 }
 
 #[test]
+fn a_precursor_and_one_ion_show_a_deamidation_in_an_entry() {
+    // An ion trap's peaks, which show no sharp shift.
+    let blurred = |file: String| {
+        String::from_iter(file.lines().map(|line| {
+            match line.split_once(' ').map(|it| (it.0.parse::<f64>(), it.1)) {
+                Some((Ok(mz), height)) => format!("{} {height}\n", mz + 0.12),
+                _ => format!("{line}\n"),
+            }
+        }))
+    };
+    let (deamidated, on_isotope) = ("HLVDEPQN[Deamidated]LIK", mz(PEPTIDE) + 0.501_68);
+    for (shown, precursor, saved) in
+        [(deamidated, mz(deamidated), 0), (PEPTIDE, mz(deamidated), 1), (PEPTIDE, on_isotope, 1)]
+    {
+        assert_eq!(read(blurred(entry(PEPTIDE, shown, precursor))).0.len(), saved, "{shown}");
+    }
+}
+
+#[test]
 fn a_peptide_without_a_known_residue_is_faulty() {
     for name in ["X[INFO:17]", "X", "XX[+500.1]X", "[Acetyl]-XBZ"] {
         let file = entry(name, PEPTIDE, mz(PEPTIDE));
@@ -125,6 +144,19 @@ fn an_entry_above_the_cut_is_left_out_in_every_format_that_has_q_values() {
     }
     for file in ["0.01", "0", "-1", "NA"].into_iter().flat_map(files) {
         assert_eq!(read(&file).0.len(), 1, "{file}");
+    }
+    let twice = spectrum(&format!("SEQ={PEPTIDE}\nQVALUE=0.5\nPSM_QVALUE=NA"), PEPTIDE);
+    for file in ["\"0.5\"", "inf"].into_iter().flat_map(files).chain([twice]) {
+        assert_eq!(read(&file).1.above_max_q, 1, "{file}");
+    }
+    // A table may have decimal commas, and refuses any other cell by itself.
+    let unreadable = ["0,5", "50%", ">0.05", "0.5;", "5e-1x"];
+    for file in unreadable.into_iter().flat_map(|q| files(q).into_iter().skip(1)) {
+        let reader = || read_library(file.as_bytes(), "file").unwrap();
+        assert_problem(&reader().next().unwrap(), "is not a number");
+        assert_eq!(reader().with_max_q(None).map(as_entry).count(), 1, "{file}");
+        assert_eq!(read_by(Readers::Of040, &file).0.len(), 1);
+        assert!(crate::queries(&file)[0].is_ok());
     }
 }
 

@@ -15,6 +15,7 @@ fn nested_ms2_scans_are_read_with_how_they_were_measured() {
         ion_trap: Some(false),
         isolation_width: Some(1.6),
         is_in_cycle: false,
+        is_dependent: false,
     };
     assert_eq!(first.acquisition, expected);
     let spectrum = &second.spectrum;

@@ -135,6 +135,30 @@ fn most_matches_whose_deamidation_was_not_reported_are_left_out() {
     assert!(2 * kept < all);
 }
 
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn a_library_loses_most_of_its_hidden_deamidations_and_few_true_entries() {
+    // For true labels and for hidden deamidations: all, left out, and left out without NG.
+    let mut counts = [[0; 3]; 2];
+    for mut entry in sets().into_iter().take(LABELLED.len()).flat_map(|it| it.1) {
+        let is_hidden = entry.peptide.matches("[Deamidated]").count() == 1;
+        if is_hidden {
+            entry.peptide = entry.peptide.replace("[Deamidated]", "");
+        }
+        let mut file = Vec::new();
+        mgf::write_entry(&mut file, &entry).unwrap();
+        let is_left_out =
+            spectramesh_formats::read_library(&file[..], "file").unwrap().count() == 0;
+        let events = [true, is_left_out, is_left_out && !entry.peptide.contains("NG")];
+        for (count, event) in counts[usize::from(is_hidden)].iter_mut().zip(events) {
+            *count += usize::from(event);
+        }
+    }
+    println!("a library: {counts:?}");
+    let [[labels, _, lost], [hidden, found, _]] = counts;
+    assert!(200 * lost < labels && 3 * found > 2 * hidden);
+}
+
 /// Each real run by itself, with its measured precursors.
 fn runs() -> Vec<(String, Vec<Entry>)> {
     let mut runs = std::collections::BTreeMap::<_, Vec<_>>::new();

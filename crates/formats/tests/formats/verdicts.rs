@@ -145,4 +145,14 @@ fn a_precise_run_tells_a_deamidation_from_an_isotope_peak_by_its_precursor() {
         deposit_with(&table, &run_with(20.0), "run.mgf", rules).saves(&peptides);
     }
     deposit_with(&table, &run_with(1.0), "run.mgf", by_040()).saves(&peptides);
+
+    // Too few matches to show the run's own errors. The usual ones decide.
+    let few = format!("scan~peptide\n31~{plain}\n32~{plain}\n");
+    let unbiased = String::from_iter(run_with(1.0).lines().map(|line| {
+        match line.strip_prefix("PEPMASS=").map(str::parse::<f64>) {
+            Some(Ok(mz)) => format!("PEPMASS={}\n", mz * (1.0 - 6e-6)),
+            _ => format!("{line}\n"),
+        }
+    }));
+    deposit_with(&few, &unbiased, "run.mgf", TableRules::default()).saves(&peptides[..31][30..]);
 }
