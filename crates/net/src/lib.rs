@@ -51,7 +51,7 @@ pub use error::{NetError, Result};
 pub use file::{replace_file, replace_file_for};
 pub use identity::{Identity, MESH_HOST, Revoked, Role, Service, hosts_in_pem};
 pub use level::Level;
-pub use metrics::{Histogram, Labels, Metrics};
+pub use metrics::{Counted, Histogram, Labels, Metrics};
 pub use name_keys::{add_name_keys, name_key_of, read_name_keys};
 pub use pulse::Pulse;
 pub use receiver::{FrameReceiver, Received};

@@ -56,6 +56,15 @@ impl Metrics {
         self.add(name, help, Labelled(series.collect()));
     }
 
+    pub fn histograms(
+        &mut self,
+        name: &str,
+        help: &str,
+        all: impl Iterator<Item = (Labels, Counted)>,
+    ) {
+        self.add(name, help, Labelled(all.collect()));
+    }
+
     pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
         // The registry adds a full stop of its own.
         self.0.register(name, help.trim_end_matches('.'), metric);
@@ -89,9 +98,13 @@ impl<Kind: EncodeMetric + TypedMetric> EncodeMetric for Labelled<Kind> {
 
 /// A histogram whose counts are kept elsewhere. Each bucket has its upper bound and its own count.
 #[derive(Debug)]
-pub(crate) struct Counted {
+pub struct Counted {
     pub buckets: Vec<(f64, u64)>,
     pub sum: f64,
+}
+
+impl TypedMetric for Counted {
+    const TYPE: MetricType = MetricType::Histogram;
 }
 
 impl EncodeMetric for Counted {

@@ -8,6 +8,7 @@ pub mod enrolment;
 mod gateway;
 mod level;
 mod lost_replicas;
+mod phase_metrics;
 mod replica;
 
 use std::time::{Duration, Instant};

@@ -16,7 +16,7 @@ use crate::relay::{Relay, RelayOutput};
 use crate::tuning::{earlier, ms};
 use crate::{
     Backlog, ChildId, ChildKind, Command, Down, HEARTBEAT, PairCounts, ParentId, ParentNode,
-    PeaksFetch, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
+    PeaksFetch, PhaseTimes, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
 };
 
 const MAX_FANOUTS: usize = 50_000;
@@ -59,6 +59,12 @@ impl Aggregator {
     /// What became of the (spectrum, lab) pairs that came here.
     pub fn pairs(&self) -> PairCounts {
         self.labs.tier.outlines.pairs
+    }
+
+    /// Those of its labs' requests, if it has had any, and else those of its aggregators'.
+    pub fn phase_times(&self) -> &PhaseTimes {
+        let is_leaf = !self.labs.phase_times.0.is_empty();
+        if is_leaf { &self.labs.phase_times } else { &self.aggregators.phase_times }
     }
 
     /// How far behind the labs below are.

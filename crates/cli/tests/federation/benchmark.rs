@@ -33,6 +33,9 @@ async fn a_run_on_the_global_wan_has_no_wrong_answer() {
     for name in ["p50_ms", "p99_ms", "messages_per_s", "wan_bytes_per_s", "candidates_per_query"] {
         assert!(figures[name].as_f64().unwrap() > 0.0, "{name} in {figures}");
     }
+    let mean_ms = |phase: &str| figures["time_spent"]["phases"][phase]["mean_ms"].as_f64().unwrap();
+    assert!(mean_ms("leaf.all_labs") > 0.0, "{figures}");
+    assert!(mean_ms("gateway.half_of_labs") <= mean_ms("gateway.all_labs"), "{figures}");
 }
 
 #[tokio::test]

@@ -154,5 +154,7 @@ impl Monitored for AggregatorStatus {
         metrics.counter("pairs_routed", "Pairs whose lab has a bin in the window.", pairs.routed);
         metrics.counter("pairs_settled", "Routed pairs that a ceiling ruled out.", pairs.settled);
         metrics.counter("pairs_sent", "Pairs left for labs.", pairs.routed - pairs.settled);
+        let phase_times = self.driver.handle(|node, _| node.phase_times().clone());
+        crate::phase_metrics::measure_phases(&phase_times, metrics);
     }
 }

@@ -49,6 +49,7 @@ impl Waiters {
         metrics.gauge("backlog", help, self.backlog());
         let help = "The share of a light researcher's batches that is admitted.";
         metrics.gauge("admitted_share", help, self.coordinator.admitted_share());
+        crate::phase_metrics::measure_phases(self.coordinator.phase_times(), metrics);
     }
 
     pub fn renew(&mut self, id: BatchId, newer: Batch, now: Instant) -> bool {

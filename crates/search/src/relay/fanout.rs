@@ -7,6 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
 pub(crate) use super::slot::{LabProgress, Slot};
+use crate::phases::PhaseClock;
 use crate::protocol::count::form_bytes;
 use crate::protocol::hits::TopKMerger;
 use crate::tuning::earlier;
@@ -30,6 +31,7 @@ pub(crate) struct Fanout {
     pub params: Arc<BatchParams>,
     pub packed: Arc<PackedBatch>,
     pub is_first_wave: bool,
+    pub clock: PhaseClock,
     pub expires: Instant,
     /// The clock may have leapt since its request was sent, and the parent may wait for longer.
     pub may_expire_early: bool,
@@ -64,6 +66,7 @@ impl Fanout {
             hits: TopKMerger::default(),
             packed: request.entries.into_pack(),
             params: request.params,
+            clock: PhaseClock::start(now),
             expires: now + budget,
             may_expire_early: false,
             is_first_wave: request.is_first_wave,

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::fanout::{Fanout, Slot};
 use super::tier::{Tier, Violation};
 use super::{HEARTBEAT, Relay, RelayOutput};
-use crate::{ChildId, Outcome, Reason, Reply, Request, Up};
+use crate::{ChildId, Outcome, Phase, Reason, Reply, Request, Up};
 
 /// An aggregator at work is polled for each heartbeat, so a longer gap is a pause or a leap of its clock.
 const LONG_GAP: Duration = HEARTBEAT.saturating_mul(2);
@@ -49,6 +49,9 @@ impl<T: Tier> Relay<T> {
             && due <= now
         {
             self.unstarted.pop();
+            if let Some(fanout) = self.fanouts.get_mut(&id) {
+                fanout.clock.reach(Phase::Asked, &mut self.phase_times, now);
+            }
             let (mut dispatch, fanouts) = self.dispatch(now);
             fanouts.entry(id).and_modify(|fanout| dispatch.start(fanout));
             self.advance(id, now);
@@ -147,6 +150,10 @@ impl<T: Tier> Relay<T> {
         // The parent may then still have time for another path.
         if fanout.may_expire_early && now >= fanout.expires {
             (0..fanout.slots.len()).for_each(|place| fanout.give_up(place, Reason::Deadline));
+        }
+        if fanout.awaited == 0 || now >= fanout.expires {
+            let phase = if fanout.is_first_wave { Phase::FirstWave } else { Phase::AllLabs };
+            fanout.clock.reach(phase, &mut self.phase_times, now);
         }
         if fanout.awaited == 0 || fanout.flush_at.is_some_and(|due| due <= now) {
             self.tier.before_results(&self.children, fanout);

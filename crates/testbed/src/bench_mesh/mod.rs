@@ -23,6 +23,7 @@ mod skim;
 mod slow_labs;
 mod starving;
 mod tally;
+mod time_spent;
 mod usage;
 mod workload;
 

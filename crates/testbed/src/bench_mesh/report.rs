@@ -15,6 +15,7 @@ use super::restarts::{self, Restart};
 use super::sample::Exactness;
 use super::slow_labs::SlowUsage;
 use super::tally::{BatchTally, add_all};
+use super::time_spent::TimeSpent;
 use super::usage::{Counters, DutyUsage, Gauge, LOAD, MachineUsage};
 use super::{Share, Workload};
 use crate::checker::{Members, Shortfall, Violation};
@@ -45,6 +46,7 @@ pub struct Report {
     pub machine_stolen: Vec<f64>,
     pub machine_received_mbit_per_s: Vec<f64>,
     pub machine_sent_mbit_per_s: Vec<f64>,
+    pub time_spent: TimeSpent,
     /// The machines that left no share.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_machines: Vec<usize>,
@@ -177,7 +179,7 @@ impl Share {
         }
     }
 
-    fn counted(&self, duty: Option<&str>, series: &str) -> f64 {
+    pub(super) fn counted(&self, duty: Option<&str>, series: &str) -> f64 {
         let duties = self.counters.iter().filter(|(name, _)| duty.is_none_or(|duty| duty == *name));
         duties.filter_map(|(_, counters)| counters.get(series)).fold(0.0, |sum, count| sum + count)
     }
@@ -206,7 +208,7 @@ impl Report {
         let by_machine = |figure: fn(MachineUsage) -> f64| {
             Vec::from_iter(machines.iter().map(|usage| rounded(usage.map_or(f64::NAN, figure))))
         };
-        let present = shares.len();
+        let (present, time_spent) = (shares.len(), TimeSpent::of(&shares));
         let mut all = shares.remove(0);
         shares.into_iter().for_each(|share| all.absorb(share));
         all.cores = all.cores * plan.machines() / present;
@@ -250,6 +252,7 @@ impl Report {
             machine_received_mbit_per_s: by_machine(|usage| usage.mbit_per_s[0]),
             machine_sent_mbit_per_s: by_machine(|usage| usage.mbit_per_s[1]),
             missing_machines: (0..machines.len()).filter(|&m| machines[m].is_none()).collect(),
+            time_spent,
             unsent_batches,
             cpu_ms_per_spectrum: cpu_ms.collect(),
             greedy: (greedy.offered_batches > 0).then_some(greedy),

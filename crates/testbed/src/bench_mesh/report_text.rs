@@ -97,6 +97,7 @@ impl fmt::Display for Report {
                  {ms:.3} ms a spectrum; {megabytes} MB each"
             )?;
         }
+        write!(f, "{}", self.time_spent)?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
         write!(
             f,

@@ -44,6 +44,8 @@ pub struct CpuReading {
 struct MachineTicks {
     busy: u64,
     stolen: u64,
+    in_linux: u64,
+    on_disk: u64,
     all: u64,
 }
 
@@ -59,7 +61,11 @@ impl MachineTicks {
                 (ticks.iter().sum::<u64>(), ticks.iter().skip(3).take(2).sum::<u64>());
             sum.all += all;
             sum.busy += all - idle;
-            sum.stolen += ticks.get(7).unwrap_or(&0);
+            let columns =
+                |places: &[usize]| places.iter().flat_map(|&it| ticks.get(it)).sum::<u64>();
+            sum.stolen += columns(&[7]);
+            sum.in_linux += columns(&[2, 5, 6]);
+            sum.on_disk += columns(&[4]);
         }
         sum
     }
@@ -72,6 +78,12 @@ pub struct MachineUsage {
     pub busy: f64,
     /// The part of that in which a virtual machine waited for its host.
     pub stolen: f64,
+    /// The part of `busy` in system calls and interrupts, which is mostly sending and receiving.
+    #[serde(default)]
+    pub in_linux: f64,
+    /// Idle while a disk was awaited.
+    #[serde(default)]
+    pub on_disk: f64,
     /// Received from other machines, and sent to them.
     pub mbit_per_s: [f64; 2],
 }
@@ -116,6 +128,8 @@ impl CpuReading {
         let machine = MachineUsage {
             busy: ticks(|machine| machine.busy) / all,
             stolen: ticks(|machine| machine.stolen) / all,
+            in_linux: ticks(|machine| machine.in_linux) / all,
+            on_disk: ticks(|machine| machine.on_disk) / all,
             mbit_per_s: busiest_interface(&earlier.network_bytes, &self.network_bytes)
                 .map(|bytes| bytes as f64 * 8e-6 / seconds),
         };

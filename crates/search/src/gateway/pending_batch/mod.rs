@@ -10,10 +10,12 @@ use super::findings::{Findings, Verdict};
 use super::guess::Hindsight;
 use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
+use crate::phases::PhaseClock;
 use crate::protocol::count::form_bytes;
 use crate::tuning::ms;
 use crate::{
-    AnswerRoster, Batch, Count, EraId, Hits, Member, Named, Outcome, Reason, Reply, Request,
+    AnswerRoster, Batch, Count, EraId, Hits, Member, Named, Outcome, Phase, PhaseTimes, Reason,
+    Reply, Request,
 };
 
 /// A lab is asked at most so often for one batch.
@@ -57,6 +59,7 @@ pub(super) struct PendingBatch {
     /// That of each of its requests.
     id: u64,
     batch: Batch,
+    clock: PhaseClock,
     /// It comes sooner as a look-up's answer grows, but not before `earliest_cut_off`.
     pub cut_off: Instant,
     earliest_cut_off: Instant,
@@ -93,6 +96,7 @@ impl PendingBatch {
         let latest_review = cut_off.saturating_duration_since(now) * 7 / 10;
         PendingBatch {
             id,
+            clock: PhaseClock::start(now),
             cut_off,
             earliest_cut_off: cut_off - cut_off.saturating_duration_since(now) / 2,
             first_wave,
@@ -245,6 +249,20 @@ impl PendingBatch {
         self.has_news = false;
         self.repair(&verdict, outbox);
         None
+    }
+
+    /// Notes how far the batch has got in the [`advance`](Self::advance) that filled `outbox`.
+    pub fn note_phases(&mut self, outbox: &Outbox, is_over: bool, times: &mut PhaseTimes) {
+        if self.batch.params.is_costly() || self.batch.packed.is_empty() {
+            return;
+        }
+        if outbox.wave_took.is_some() {
+            self.clock.reach(Phase::FirstWave, times, outbox.now);
+        }
+        if is_over || self.first_wave.is_none() {
+            let open = self.labs.iter().filter(|(lab, _)| !is_over && lab.is_open()).count();
+            self.clock.note_labs(open, self.batch.targets.len(), times, outbox.now);
+        }
     }
 
     fn time_first_review(&mut self, is_busy: bool, now: Instant) {
