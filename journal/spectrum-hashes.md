@@ -10,7 +10,7 @@ A withdrawn library came back once it was compressed. Rows of peptides cannot wo
 
 Every scan of an upload is looked up, by a hash of its peaks. [The guide](../docs/guide/copies.md) has the questions that follow, and `lab/machine/verdict/copies.rs` decides them.
 
-Only the exact hash is kept for every entry. The two inexact ones count only as a share, so a sample of them is enough: the 48 smallest, or one in 32. Choosing by value spreads the sample over the run, and lets the lab
+The exact and the coarse hash are kept for every entry. That of the m/z alone counts only as a share, so a sample is enough: the 48 smallest, or one in 32. Choosing by value spreads the sample over the run, and lets the lab
 tell how many hashes of a small upload could have matched at all.
 
 ## Where the hashes lie
@@ -65,7 +65,7 @@ We expected less code, and got more: about 330 lines for the hashes with their t
 - **The exact hash first had only the peaks.** Hand-made files use one list of four peaks for every peptide, and then all were one scan. We added the peptide for spectra of under six peaks, and a corrected peptide then revived such a scan.
   They now have two hashes, with the peptide and with the precursor, and either is enough.
 - **A withdrawn deposit first kept only the sample too.** A real run of 6,714 spectra then came back with its m/z at three decimals: 19 of 20 parts of 10 scans, 12 of 20 of 60, and 2 of 20 of 120 ([W200](bugs/W200-withdrawn-scans-come-back.md)).
-  It now keeps every coarse hash, which about doubles its hashes. A live deposit still has the sample, since a full-size run has no room for more.
+  It now keeps every coarse hash, which about doubles its hashes. A live deposit kept the sample for a while, to save disk, and missed the same parts ([W260](bugs/W260-rounded-part-of-a-live-deposit-is-doubled.md)). One rule now serves both.
 - **We meant to drop the hashes of the whole run,** which the command sends. Without them, another search of a withdrawn run passes if it identifies other scans. They stay, and never justify a replacement.
 - **We meant to leave live deposits to the lab alone.** But peaks that were picked anew look like another injection, and only the watcher sees that two such files lay in its folder under one name. It keeps those links, which only raise a question.
 - **Asking about every file after an old withdrawal** would have stopped the scripts of any lab that had ever withdrawn a library. A library's digest names its file, so `deposit` asks only about runs.

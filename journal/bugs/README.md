@@ -8,7 +8,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
-| W203 | [A copy of a withdrawn deposit passes while the only node with its hashes is silent](W203-silent-peer-has-the-only-hashes.md) |
 | V22 | [An old lab far from the directory again needs over five seconds after a restart](V22-old-far-lab-restarts-too-slowly-again.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
@@ -118,6 +117,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W236 | [The checksums of a Parquet file's pages are not checked](W236-parquet-checksums-are-not-checked.md) |
 | W190 | [A replaced file took a link's mode or a stranger's ownership](W190-files-go-to-a-link-or-a-stranger.md) |
 | O30 | [A damaged `level` is never mended now, so 0.3.0 opens a lab's folder of level 16](O30-damaged-note-lets-an-old-release-in.md) |
+| W260 | [A small part of a live deposit was doubled unasked if its peaks were rounded](W260-rounded-part-of-a-live-deposit-is-doubled.md) |
+| W203 | [A copy of a withdrawn deposit passed while the only node with its hashes was silent](W203-silent-peer-has-the-only-hashes.md) |
 | W200 | [Withdrawn scans came back in a rounded part, or by an adoption](W200-withdrawn-scans-come-back.md) |
 | W201 | [The advice about copies went in circles, and named no file](W201-advice-about-copies-goes-in-circles.md) |
 | W170 | [Libraries and tables were misread in silence](W170-files-were-misread-in-silence.md) |

@@ -36,4 +36,10 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     status = within(10, lambda: (status := send(emptied, range(9))) in (200, 201, 409) and status) or send(emptied, range(9))
     need("the lab answers", status in (200, 201, 409, 503))
     print("a part of the withdrawn deposit gets", status)
-sys.exit(status in (200, 201))
+    if status in (200, 201):
+        sys.exit(1)
+    start(mesh, silent)
+    later = until("a verdict", lambda: (status := send(absent, range(9))) in (200, 201, 409) and status)
+    print("once all nodes are back, it gets", later)
+    until("a new deposit", lambda: send(emptied, [50]) in (200, 201))
+sys.exit(later != 409)

@@ -17,6 +17,13 @@ fn mgf(entries: impl Iterator<Item = spectra::Entry>) -> Vec<u8> {
     bytes
 }
 
+fn with_two_decimals(entries: &[spectra::Entry]) -> Vec<u8> {
+    mgf(entries.iter().cloned().map(|mut entry| {
+        entry.spectrum.mz.iter_mut().for_each(|mz| *mz = (*mz * 1e2).round() / 1e2);
+        entry
+    }))
+}
+
 /// A new library, with one scan of `file(seed)` among its own.
 fn with_one_scan_of(seed: u32, own: u32) -> Vec<u8> {
     let mut scan = entries(seed).swap_remove(31);
@@ -137,13 +144,32 @@ async fn a_small_part_of_a_large_withdrawn_deposit_does_not_come_back_with_other
     assert_eq!(post(&curator, &mgf(all.iter().cloned()), "").await, Ok(1));
     curator.client().withdraw(1, None).await.unwrap();
     for part in all.chunks(10).step_by(10) {
-        let rounded = part.iter().cloned().map(|mut entry| {
-            entry.spectrum.mz.iter_mut().for_each(|mz| *mz = (*mz * 1e2).round() / 1e2);
-            entry
-        });
-        assert_barred_by(1, &curator, &mgf(rounded)).await;
+        assert_barred_by(1, &curator, &with_two_decimals(part)).await;
     }
     assert_eq!(post(&curator, &file(41), "").await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_small_part_of_a_large_live_deposit_is_not_doubled_with_other_digits() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, all) = (lab.curator(LAB), Vec::from_iter((1..=40).flat_map(entries)));
+    assert_eq!(post(&curator, &mgf(all.iter().cloned()), "").await, Ok(1));
+    for part in all.chunks(10).step_by(10) {
+        let words = post(&curator, &with_two_decimals(part), "&only_new=true").await.unwrap_err();
+        assert!(words.contains("beside=1"), "{words}");
+    }
+    assert_eq!(post(&curator, &file(41), "&only_new=true").await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_never_had_hashes_makes_no_upload_wait_for_a_silent_node() {
+    let mut lab = Lab::of_nodes(3).await;
+    let curator = lab.curator(LAB);
+    let (client, digest) = (curator.client(), blake3::hash(&file(1)).to_hex());
+    eventually(async || client.withdraw_file(&digest).await.map_err(|it| it.to_string())).await;
+    lab.mesh.kill(NODES[2]);
+    lab.reboot(LAB, |_| ());
+    assert_eq!(post(&curator, &file(2), "").await, Ok(1));
 }
 
 #[tokio::test]

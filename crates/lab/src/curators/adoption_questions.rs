@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 
 use library::{Digest, Likeness};
 
-use super::comparing::sample_reader;
+use super::comparing::{gather_hashes, sample_reader};
 use super::context::CuratorApi;
 use super::error::DepositError;
-use crate::machine::Refusal;
-use crate::replication::withdrawn_hashes::gather;
 
 const MAX_FILES_SHOWN: usize = 20;
 
@@ -27,7 +25,7 @@ pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), Depo
         return Ok(());
     }
     let digests = withdrawn.iter().map(|(digest, _)| *digest).collect();
-    gather(storage, driver.peers(), digests, true).await?.ok_or(Refusal::NoPeer)?;
+    gather_hashes(api, digests, true).await?;
 
     let from_log = sample_reader(driver);
     // The index keeps the files' hashes, so a retry goes on where a long look has stopped.

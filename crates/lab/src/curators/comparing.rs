@@ -1,5 +1,6 @@
 //! Looking an upload's scans up among those of the lab's deposits, present and withdrawn.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::error::DepositError;
 use super::parse::{self, DepositRequest};
 use crate::driver::Driver;
 use crate::machine::{Comparison, Refusal, Sender, ToCompare};
-use crate::replication::withdrawn_hashes::gather;
+use crate::replication::withdrawn_hashes::{Gathered, gather};
 use crate::storage::Storage;
 
 /// For so long an upload waits for the index of hashes to be built. A client waits 15 s.
@@ -42,8 +43,7 @@ impl Comparer {
     ) -> Result<Comparison, DepositError> {
         let (driver, storage) = (self.api.driver.clone(), self.api.driver.storage().clone());
         let asks_again = self.request.upload.sender != Sender::Http;
-        let without_hashes = gather(&storage, driver.peers(), withdrawn, asks_again).await?;
-        let without_hashes = without_hashes.ok_or(Refusal::NoPeer)?;
+        let without_hashes = gather_hashes(&self.api, withdrawn, asks_again).await?;
         let (withdrawn, waived) = storage.withdrawn_hashes.list();
         let comparison = Comparison {
             without_hashes,
@@ -89,7 +89,7 @@ impl Comparer {
         if storage.withdrawn_hashes.has(&digest) || storage.library.holds(&digest) {
             return Ok(());
         }
-        let sample = self.hashes().await?.0.clone().into_withdrawn();
+        let sample = self.hashes().await?.0.clone().into_sample();
         if !sample.is_empty() {
             storage.blocking(move |disk| disk.withdrawn_hashes.keep(&digest, &sample)).await?;
         }
@@ -103,6 +103,33 @@ impl Comparer {
         let (_turn, request) = (self.api.parsers.acquire().await, self.request.clone());
         let hashes = self.api.driver.storage().blocking(move |_| hashes_of(&request)).await?;
         Ok(self.hashes.insert(Arc::new(hashes)).clone())
+    }
+}
+
+/// Gets the hashes of the `withdrawn` deposits, and returns those that have none anywhere.
+///
+/// Every peer must say so of a deposit that has had hashes, since any one may hold the last copy.
+/// For the others one peer's word will do, or a node that is down would stop the whole lab.
+pub async fn gather_hashes(
+    api: &CuratorApi,
+    withdrawn: Vec<Digest>,
+    asks_again: bool,
+) -> Result<Vec<Digest>, DepositError> {
+    let (storage, peers) = (api.driver.storage(), api.driver.peers());
+    let Gathered { lacking, silent } = gather(storage, peers, withdrawn, asks_again).await?;
+    if lacking.is_empty() || silent.is_empty() {
+        return Ok(lacking);
+    }
+    if silent.len() == peers.len() {
+        return Err(Refusal::NoPeer.into());
+    }
+    let waived = BTreeSet::from_iter(storage.withdrawn_hashes.list().1);
+    let may_have_hashes = api
+        .driver
+        .query(|machine| lacking.iter().any(|it| machine.is_hashed(it) && !waived.contains(it)));
+    match may_have_hashes {
+        true => Err(DepositError::HashesAtSilentPeer(silent.join(" and "))),
+        false => Ok(lacking),
     }
 }
 

@@ -76,6 +76,12 @@ pub enum DepositError {
     )]
     Hashing(usize),
     #[error(
+        "the lab cannot rule out a copy of a withdrawn deposit, since only its node at {0} may \
+         still have that deposit's hashes, and it does not answer. Start that node and try again. \
+         If it is gone for good, replace it, or take it out of `peers`"
+    )]
+    HashesAtSilentPeer(String),
+    #[error(
         "these files replace no live deposit, and their run may have been withdrawn since this \
          command began, so nothing was deposited. Look at `spectramesh lab deposits`, and repeat \
          the command if you still want to publish them"
@@ -155,6 +161,7 @@ impl From<DepositError> for Problem {
             | DepositError::NotOfTheseFiles(_) => StatusCode::CONFLICT,
             DepositError::AfterAnother
             | DepositError::Hashing(_)
+            | DepositError::HashesAtSilentPeer(_)
             | DepositError::Disk(_)
             | DepositError::NoRoom(_)
             | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,

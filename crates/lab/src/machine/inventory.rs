@@ -10,7 +10,7 @@ use library::Digest;
 
 use super::chains::{ChainIndex, Chains};
 use super::ledger::Ledger;
-use super::marks::Mark;
+use super::marks::{Mark, start_of};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
@@ -193,12 +193,20 @@ impl Inventory {
 
     /// Says whether that was news.
     pub fn withdraw(&mut self, digest: Digest) -> bool {
+        if self.holds(&digest) {
+            self.note_hashed(&digest);
+        }
         let is_new = self.ledger.withdraw(digest);
         if is_new {
             self.unnumbered.remove(&digest);
             self.unerased.iter_mut().for_each(|unerased| _ = unerased.insert(digest));
         }
         is_new
+    }
+
+    /// See [`Mark::Hashed`]. Call it before the withdrawal, so that nobody hears of that alone.
+    pub fn note_hashed(&mut self, digest: &Digest) {
+        self.ledger.mark(Mark::Hashed(start_of(digest)));
     }
 
     /// For one of a peer's or the directory's [bars](Ledger::bars). Says whether that was news.

@@ -226,6 +226,7 @@ impl LabMachine {
             Event::UploadBegan => inventory.uploads += 1,
             Event::UploadEnded => inventory.uploads -= 1,
             Event::CopyWanted(digest) => inventory.unnumbered.await_request(digest, turn),
+            Event::HashesKept(files) => files.iter().for_each(|it| inventory.note_hashed(it)),
             Event::File { digest, is_held } => {
                 if !is_held {
                     upkeep.set_aside.on_gone(&digest);

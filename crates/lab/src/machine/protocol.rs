@@ -131,6 +131,8 @@ pub enum Event {
         digest: Digest,
         is_held: bool,
     },
+    /// This node has the spectrum hashes of these withdrawn files.
+    HashesKept(Vec<Digest>),
     /// The wire version of the latest link to the peer.
     PeerVersion {
         peer: PeerId,

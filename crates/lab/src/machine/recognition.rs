@@ -9,6 +9,7 @@ use library::Digest;
 use spectra::shorten;
 
 use super::chains::{is_live, refuse_removed, successor};
+use super::marks::{Mark, start_of};
 use super::services::Services;
 use super::{LabMachine, Refusal};
 
@@ -113,6 +114,11 @@ impl LabMachine {
         let old =
             ledger.records_after(0).filter(|it| !it.reading.provenance.revision.has_digests());
         old.filter(|it| is_live(it, ledger)).cloned().collect()
+    }
+
+    /// See [`Mark::Hashed`].
+    pub fn is_hashed(&self, withdrawn: &Digest) -> bool {
+        self.services.inventory.ledger().marks().has(Mark::Hashed(start_of(withdrawn)))
     }
 
     pub fn withdrawn_files(&self) -> Vec<Digest> {

@@ -14,8 +14,15 @@ use crate::storage::Storage;
 /// They must fit a frame. That is a deposit of over six million spectra.
 const MAX_BYTES: usize = 128 << 20;
 
-/// Gets the hashes of the `withdrawn` deposits from the log, or else from the peers. Returns those
-/// that are not to be had, or nothing if no peer has answered.
+#[derive(Default)]
+pub struct Gathered {
+    /// The deposits whose hashes neither this node has, nor any peer that has answered.
+    pub lacking: Vec<Digest>,
+    /// The addresses of the peers that have not said whether they have those.
+    pub silent: Vec<String>,
+}
+
+/// Gets the hashes of the `withdrawn` deposits from the log, or else from the peers.
 ///
 /// A peer that has said that it lacks them is not asked twice, unless this `asks_again`.
 pub async fn gather(
@@ -23,7 +30,7 @@ pub async fn gather(
     peers: &[Arc<Peer>],
     mut withdrawn: Vec<Digest>,
     asks_again: bool,
-) -> Result<Option<Vec<Digest>>, Error> {
+) -> Result<Gathered, Error> {
     let store = &storage.withdrawn_hashes;
     withdrawn.retain(|it| !store.has(it));
     for &digest in withdrawn.iter().filter(|it| storage.library.holds(it)) {
@@ -32,8 +39,8 @@ pub async fn gather(
             .await?;
     }
     withdrawn.retain(|it| !store.has(it));
-    if withdrawn.is_empty() || peers.is_empty() {
-        return Ok(Some(withdrawn));
+    if withdrawn.is_empty() {
+        return Ok(Gathered::default());
     }
     let are_all_missing = peers.iter().all(|peer| peer.is_missing());
     let lacking = &withdrawn;
@@ -41,11 +48,12 @@ pub async fn gather(
         let has_answered = lacking.iter().all(|it| peer.lacks_hashes.lock().contains(it));
         let is_worth_asking =
             (asks_again || !has_answered) && (are_all_missing || !peer.is_missing());
-        is_worth_asking && fetch(peer, storage, lacking).await.is_ok() || has_answered
+        let answers = is_worth_asking && fetch(peer, storage, lacking).await.is_ok();
+        (!answers && !has_answered).then(|| peer.address.clone())
     });
-    let has_answer = join_all(answers).await.contains(&true);
+    let silent = join_all(answers).await.into_iter().flatten().collect();
     withdrawn.retain(|it| !store.has(it));
-    Ok(has_answer.then_some(withdrawn))
+    Ok(Gathered { lacking: withdrawn, silent })
 }
 
 async fn fetch(peer: &Peer, storage: &Arc<Storage>, wanted: &[Digest]) -> Result<(), LinkError> {
@@ -76,7 +84,7 @@ pub async fn answer(
         let reading = storage.blocking(move |disk| {
             // The withdrawal may not have reached this node yet.
             let from_log =
-                || disk.library.spectrum_hashes(&digest).map(SpectrumHashes::into_withdrawn);
+                || disk.library.spectrum_hashes(&digest).map(SpectrumHashes::into_sample);
             let kept = disk.withdrawn_hashes.read(&digest);
             let hashes = if kept.as_ref().is_ok_and(|it| !it.is_empty()) {
                 kept

@@ -97,7 +97,7 @@ impl WithdrawnHashes {
         }
         match library.spectrum_hashes(digest) {
             Err(Error::Damaged(_)) => Ok(()),
-            hashes => self.keep(digest, &hashes?.into_withdrawn()),
+            hashes => self.keep(digest, &hashes?.into_sample()),
         }
     }
 }

@@ -26,7 +26,7 @@ const ISOTOPE_WINDOW: f64 = 2.5;
 /// The masses of peptides gather at multiples of this.
 const MASS_SPACING: f64 = 1.0005;
 const HEIGHT_STEPS: f64 = 64.0;
-/// A sample has the smallest so many hashes of a kind, or one in so many if that is more.
+/// A sample has the smallest so many hashes of positions, or one in so many if that is more.
 const LEAST_SAMPLED: usize = 48;
 const ONE_SAMPLED_IN: usize = 32;
 
@@ -51,22 +51,12 @@ impl SpectrumHashes {
         self.0[EXACT].is_empty()
     }
 
-    /// The part that stands for a live deposit.
+    /// The part that stands for a deposit, live or withdrawn. It has every coarse hash, since a
+    /// sample of those would miss a small part of the deposit that comes again with other digits.
     pub fn into_sample(self) -> SpectrumHashes {
-        self.sampled_from(COARSE)
-    }
-
-    /// The part that stands for a withdrawn deposit. It has every coarse hash, since a sample would
-    /// miss a small part of the deposit that comes back with other digits.
-    pub fn into_withdrawn(self) -> SpectrumHashes {
-        self.sampled_from(POSITIONS)
-    }
-
-    fn sampled_from(self, first_kind: usize) -> SpectrumHashes {
         let mut all = self.sorted();
-        for kind in &mut all.0[first_kind..] {
-            kind.truncate(LEAST_SAMPLED.max(kind.len() / ONE_SAMPLED_IN));
-        }
+        let positions = &mut all.0[POSITIONS];
+        positions.truncate(LEAST_SAMPLED.max(positions.len() / ONE_SAMPLED_IN));
         all
     }
 

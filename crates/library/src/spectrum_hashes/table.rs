@@ -21,7 +21,7 @@ const MOST_MEMBERS: usize = u16::MAX as usize / KINDS;
 const MOST_ROWS: usize = 2 << 20;
 const PAGE_ROWS: usize = 409;
 const PAGE_BYTES: usize = PAGE_ROWS * size_of::<Row>() + 4;
-const FORMAT: &[u8] = b"spectrum hashes 1";
+const FORMAT: &[u8] = b"spectrum hashes 2";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Member {

@@ -86,7 +86,7 @@ fn a_scan_is_known_whatever_its_precursor_peptide_order_or_digits_and_a_replicat
     assert_eq!(likeness(&one, &[]), Some(Likeness::Scans));
 
     let round = |it: &mut Spectrum| it.mz.iter_mut().for_each(|mz| *mz = (*mz * 1e2).round() / 1e2);
-    for stretch in [0..5000, 2000..2400, 4000..20_000] {
+    for stretch in [0..5000, 2000..2400, 70..73, 4000..20_000] {
         assert_eq!(likeness(&changed(injection(0, stretch), round), &[]), Some(Likeness::Scans));
     }
     let rooted = changed(injection(0, 0..5000), |it| {
@@ -136,7 +136,7 @@ fn each_deposit_is_read_once_and_the_tables_stay_few_and_small() {
     assert_eq!(lab.reads.load(Relaxed), 100);
     let sizes = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().metadata().unwrap().len());
     let sizes = Vec::from_iter(sizes);
-    assert!(sizes.len() <= 7 && sizes.iter().sum::<u64>() < 13 * 50_100, "{sizes:?}");
+    assert!(sizes.len() <= 7 && sizes.iter().sum::<u64>() < 22 * 50_100, "{sizes:?}");
     lab.deposits.truncate(90);
     assert_eq!(lab.find(&index_in(&folder), &standard, &[]).len(), 90);
 }

@@ -142,7 +142,15 @@ impl Removal {
         gone.extend(chains.same_run(digest).into_iter().filter(|it| !is_live(it, ledger)));
         let files = BTreeSet::from_iter(gone.iter().map(|it| it.digest).chain([digest]));
         tracing::info!(digest = library::hex(&digest), "withdrawing a deposit");
-        files.iter().for_each(|file| _ = inventory.withdraw(*file));
+        for file in &files {
+            // This node may have missed the deposit, and those that have it may be down.
+            let ledger = inventory.ledger();
+            let number = ledger.number_of(file).filter(|_| !ledger.is_withdrawn(file));
+            if number.is_some_and(|it| !inventory.lost().contains(&it)) {
+                inventory.note_hashed(file);
+            }
+            inventory.withdraw(*file);
+        }
         Ok(files.into_iter().collect())
     }
 
