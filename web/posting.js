@@ -1,6 +1,6 @@
 // Sends searches. Over HTTP/1 a browser opens six connections, so further searches share them in bundles.
 
-/** @typedef {{url: string, timeout_ms: number, is_gzip: boolean, body: ArrayBuffer}} Search */
+/** @typedef {{url: string, timeout_ms: number, is_gzip: boolean, is_named_only: boolean, body: ArrayBuffer}} Search */
 /** @typedef {{took_ms: number, end: string | object, body?: ArrayBuffer}} Outcome */
 
 const MOST_IN_A_BUNDLE = 4;
@@ -56,7 +56,8 @@ export class Poster {
     const isBundle = searches.length > 1;
     const { url, is_gzip, body } = isBundle ? { url: "web/searches", is_gzip: false, body: bundleOf(searches) } : searches[0];
     const type = isBundle ? "application/octet-stream" : "application/json";
-    const headers = { Authorization: `Bearer ${this.#token}`, "Content-Type": type, ...(is_gzip && { "Content-Encoding": "gzip" }) };
+    const headers = { Authorization: `Bearer ${this.#token}`, "Content-Type": type, ...(is_gzip && { "Content-Encoding": "gzip" }),
+      ...(searches[0].is_named_only && { "SpectraMesh-Named-Only": "true" }) };
     const [sent, timeout] = [performance.now(), AbortSignal.timeout(Math.min(...searches.map(({ timeout_ms }) => timeout_ms)))];
     let response;
     try {

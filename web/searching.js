@@ -5,7 +5,7 @@ import { Poster } from "./posting.js";
 
 /** @import { Ask, Listeners } from "./engine.js" */
 /** @import { Answer, Options, Spectrum } from "./types.js" */
-/** @typedef {{ticket: number, url: string, timeout_ms: number, is_gzip: boolean}} Request */
+/** @typedef {{ticket: number, url: string, timeout_ms: number, is_gzip: boolean, is_named_only: boolean}} Request */
 /** @typedef {{note: object, body?: ArrayBuffer}} Outcome */
 /** @typedef {{options: Options, token: string, signal: AbortSignal}} How */
 /** @typedef {(batches: Spectrum[][], onProgress?: (share: number) => void) => Promise<void>} SearchAll */

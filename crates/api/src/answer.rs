@@ -106,6 +106,9 @@ pub struct Coverage {
     /// Why the labs that are missing as `declined` did so, and what they would accept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub declined: Vec<Declined>,
+    /// For an identification: the labs of which hits that name no peptide were left out.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub nameless: BTreeSet<String>,
     /// It changes whenever the directory may have been restored from a backup. If two answers
     /// differ in it, `POST /v1/renumbered` tells whether they mean the same deposit by a number.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -54,7 +54,7 @@ pub use refusal::Refusal;
 pub use renumbering::{Renumbered, RenumberedRequest};
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
-    MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
+    MAX_SPECTRUM_PEAKS, NAMED_ONLY, QuerySpectrum, SearchRequest,
 };
 pub use retired::{MAX_LISTED_RETIREMENTS, RetiredList, RetiredRequest};
 pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow, SeenNames};

@@ -17,6 +17,9 @@ pub const MAX_SPECTRUM_PEAKS: usize = 200_000;
 pub const MAX_SEARCH_BODY_BYTES: usize = 32 << 20;
 pub const MAX_ID_BYTES: usize = 1024;
 pub const MAX_DEADLINE_MS: u64 = 60_000;
+/// A header of a search whose hits are to be identified. Hits that name no peptide are then left
+/// out, and take no other lab's place among the k best.
+pub const NAMED_ONLY: &str = "spectramesh-named-only";
 
 const DEFAULT_DEADLINE_MS: u64 = 1000;
 
@@ -80,6 +83,9 @@ pub struct SearchRequest {
     /// Give the contexts of the hits' deposits, as `where` does too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub context: Option<bool>,
+    /// It travels as the header [`NAMED_ONLY`], since a gateway of 0.4.0 would refuse a new field.
+    #[serde(skip)]
+    pub is_named_only: bool,
 }
 
 /// A raw MS/MS spectrum.

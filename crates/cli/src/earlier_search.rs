@@ -121,6 +121,7 @@ impl EarlierSearch {
             // The earlier choice of labs is in its coverage.
             labs: given.labs,
             exclude_labs: given.exclude_labs,
+            is_named_only: given.is_named_only,
             as_of: Some(self.coverage.covered.clone()),
             after: given.after.or(saved.after),
             filter: given.filter.or(saved.filter),

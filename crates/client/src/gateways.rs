@@ -1,6 +1,6 @@
 //! Searching through any of a mesh's gateways.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -59,10 +59,11 @@ impl Gateways {
         let Some(size) = refusal.smaller_batch(request.spectra.len()) else {
             return Err(refusal.into());
         };
-        let mut whole = None::<SearchAnswer>;
+        let (mut whole, mut nameless) = (None::<SearchAnswer>, BTreeSet::new());
         for spectra in request.spectra.chunks(size) {
             let part = SearchRequest { spectra: spectra.to_vec(), ..request.clone() };
-            let part = Box::pin(self.search(&part)).await?;
+            let mut part = Box::pin(self.search(&part)).await?;
+            nameless.append(&mut part.coverage.nameless);
             match &mut whole {
                 None => whole = Some(part),
                 Some(whole) if whole.coverage == part.coverage => {
@@ -77,7 +78,9 @@ impl Gateways {
                 }
             }
         }
-        Ok(whole.expect("a batch that can be split has spectra"))
+        let mut whole = whole.expect("a batch that can be split has spectra");
+        whole.coverage.nameless = nameless;
+        Ok(whole)
     }
 
     async fn search_at_once(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
@@ -101,6 +104,9 @@ impl Gateways {
             .timeout(request.timeout());
         if body.is_gzip {
             post = post.header(CONTENT_ENCODING, "gzip");
+        }
+        if request.is_named_only() {
+            post = post.header(api::NAMED_ONLY, "true");
         }
         let reply = send(post.body(body.bytes)).await?;
         let answer = request.answer_in(&reply)?;

@@ -11,8 +11,9 @@ use crate::evidence::{best_match, to_millionths};
 use crate::prepared::{PreparedBatch, PreparedPair, PreparedSpectrum};
 use crate::{precursor, residue_order, variant};
 
-/// Fills in the isotope errors, and refuses options that would hide a match's rivals.
+/// Fills in the isotope errors, asks for named hits only, and refuses options that would hide a match's rivals.
 pub fn search_options(request: &mut SearchRequest) -> Result<SearchOptions, Problem> {
+    request.is_named_only = true;
     request.isotope_errors.get_or_insert_with(|| vec![0, 1, 2]);
     let (options, usual) = (request.options()?, SearchOptions::default());
     let distinct = request.distinct.unwrap_or(Distinct::Peptide);

@@ -114,12 +114,11 @@ pub fn rate_warnings(q_values: &[QValues], fdr: f64) -> Vec<String> {
 
 /// For the `labs` of which a hit [names no peptide](crate::names_no_peptide).
 pub fn nameless_warning(labs: BTreeSet<String>) -> Option<String> {
-    let labs = Vec::from_iter(labs).join(",");
+    let labs = Vec::from_iter(labs).join(", ");
     (!labs.is_empty()).then(|| {
         format!(
-            "Hits that name no peptide were ignored. They can push true matches out of the ten hits \
-             that are judged, so search again with --exclude-labs {labs}, and ask there for those \
-             deposits to be withdrawn."
+            "Hits that name no peptide were ignored at {labs}. They can hide true matches there, \
+             so ask for those deposits to be withdrawn."
         )
     })
 }

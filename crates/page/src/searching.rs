@@ -62,6 +62,7 @@ impl Search {
             api::parse_search(request.as_bytes()).map_err(|problem| problem.detail)?;
         options.options().map_err(|problem| problem.detail)?;
         let judged_by = identify::search_options(&mut options.clone());
+        options.is_named_only = judged_by.is_ok();
         let purpose = match fasta {
             None => judged_by.map_or(Purpose::Hits, Purpose::Verdicts),
             Some(fasta) => {
@@ -146,6 +147,7 @@ impl Search {
             };
             let (body, timeout_ms) = (request.body(), request.timeout().as_millis());
             let head = json!({"ticket": ticket, "url": request.url(), "timeout_ms": timeout_ms,
+                "is_named_only": request.is_named_only(),
                 "is_gzip": body.is_gzip});
             tell(host, "request", &head, &body.bytes);
             self.in_flight.insert(ticket, request);

@@ -158,8 +158,10 @@ impl Identification {
             summary.add(&search);
             let (status, stale_members) = (search.status, search.coverage.stale_members);
             let labs_missing = search.coverage.wanted_but_missing().count();
+            labs_with_nameless_hits.append(&mut search.coverage.nameless);
             let results = search.results.into_iter().zip(assessments);
             for ((result, assessment), scan) in results.zip(&mut scans) {
+                // A gateway of 0.4.0 leaves them among the hits.
                 let nameless = result.hits.iter().filter(|hit| names_no_peptide(&hit.peptide));
                 labs_with_nameless_hits.extend(nameless.map(|hit| hit.lab.clone()));
                 let peptide = assessment.target.as_ref().map(|target| &target.peptide);

@@ -37,6 +37,11 @@ impl Request {
         format!("{}/v1/search", self.attempt.url)
     }
 
+    /// Whether it needs the header [`api::NAMED_ONLY`].
+    pub fn is_named_only(&self) -> bool {
+        self.options.is_named_only
+    }
+
     /// After this long, the outcome is [`AttemptError::TimedOut`].
     pub fn timeout(&self) -> Duration {
         self.attempt.timeout(self.options.deadline())

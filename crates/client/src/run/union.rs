@@ -23,6 +23,7 @@ pub(crate) fn unite(
         *known = deposits.max(*known);
     }
     coverage.merge_declined(&[]);
+    coverage.nameless.extend(earlier.coverage.nameless);
     coverage.retired.extend(earlier.coverage.retired);
     coverage.retired_omitted.extend(earlier.coverage.retired_omitted);
     if coverage.missing.is_empty() && !coverage.stale_members {

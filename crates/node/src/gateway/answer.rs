@@ -43,6 +43,8 @@ struct Coverage<'a, Covered> {
     stale_members: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     declined: Vec<Declined>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    nameless: BTreeSet<String>,
     era: String,
 }
 
@@ -137,6 +139,7 @@ fn coverage(
         retired_omitted: omitted,
         stale_members: view.is_stale,
         declined: declined(answer),
+        nameless: answer.nameless.iter().map(|&rank| member(rank).name.to_string()).collect(),
     }
 }
 
@@ -220,6 +223,7 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
         retired_omitted,
         stale_members,
         declined,
+        nameless,
         era,
     } = coverage(answer, view);
     let coverage = api::Coverage {
@@ -229,6 +233,7 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
         retired_omitted: owned(retired_omitted),
         stale_members,
         declined,
+        nameless,
         era: Some(era),
     };
     let contacts = owned(contacts(answer, answer.hits.iter().map(|(_, hit)| hit.lab)));

@@ -30,6 +30,7 @@ pub(super) struct Search {
     pub selection: Selection,
     pub work: Work,
     pub context: Option<Arc<ContextFilter>>,
+    pub is_named_only: bool,
 }
 
 /// What the labs answered.
@@ -53,6 +54,7 @@ impl Search {
             selection,
             work: Work::Search,
             context,
+            is_named_only: request.is_named_only,
         }
     }
 
@@ -67,7 +69,7 @@ impl Search {
 pub(super) async fn search(
     gateway: &Arc<Gateway>,
     caller: &mut Caller,
-    Search { ids, packed, options, selection, work, context }: Search,
+    Search { ids, packed, options, selection, work, context, is_named_only }: Search,
     deadline: Deadline,
 ) -> Result<Searched, Problem> {
     let items = packed.len().max(work.sequences().len());
@@ -96,7 +98,8 @@ pub(super) async fn search(
     let is_even_contest = keeps_all && selection == Selection::default();
     let pinning = Pinning::new(params, packed, selection, cut_off, Instant::now());
     let mut pinner = Pinner::new(gateway, pinning);
-    let (batch, footing) = pinner.next_pins().await?;
+    let (mut batch, footing) = pinner.next_pins().await?;
+    batch.is_nameless = is_named_only.then_some(is_nameless);
     let bytes = usual_answer_bytes(&batch, &ids) + selection_bytes;
     caller.memory.resize(bytes).map_err(out_of_memory)?;
     let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
@@ -124,6 +127,10 @@ pub(super) async fn search(
         gateway.top_hit_counts.note(&answer);
     }
     Ok(Searched { answer, ids, view: ViewFacts { is_stale } })
+}
+
+fn is_nameless(label: &[u8]) -> bool {
+    str::from_utf8(label).is_ok_and(identify::names_no_peptide)
 }
 
 /// Until the level has risen, an aggregator on the way may not know a new option.

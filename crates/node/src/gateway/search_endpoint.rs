@@ -17,9 +17,11 @@ const MANY_HITS: usize = 500;
 
 pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let gateway = &gateway;
+    let is_named_only = request.headers().contains_key(api::NAMED_ONLY);
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let body = caller.admit(gateway, body).await?;
         let (search, length) = caller.read(gateway, body, prepare).await?;
+        let search = Search { is_named_only, ..search };
         let deadline = caller.deadline(length);
         let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;

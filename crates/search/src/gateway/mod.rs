@@ -5,6 +5,7 @@ pub(crate) mod coordinator;
 mod findings;
 pub(crate) mod freshness;
 pub(crate) mod guess;
+pub(crate) mod nameless;
 pub(crate) mod pending_batch;
 pub(crate) mod pinning;
 pub(crate) mod reads;

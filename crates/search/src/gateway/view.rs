@@ -10,8 +10,8 @@ use crate::bin_index::BinIndex;
 use crate::overload::cost::relative_cost;
 use crate::overload::priority::LEAST_LAB_SHARE;
 use crate::{
-    BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements, Selection,
-    Target,
+    BatchParams, CatchUpHint, EraId, IsNameless, MAX_LABS, PackedBatch, Pin, Reason, Retirements,
+    Selection, Target,
 };
 
 /// A gateway keeps at most so many of a lab's retirements that it has only the lab's word for.
@@ -64,6 +64,8 @@ pub struct Batch {
     pub is_of_all: bool,
     /// A threshold for each spectrum, or none. They may be too high.
     pub guesses: Vec<u32>,
+    /// The hits that it tells are left out, and hide no hit of another lab.
+    pub is_nameless: Option<IsNameless>,
 }
 
 impl Batch {
@@ -328,6 +330,7 @@ impl View {
             read_due: None,
             is_of_all: *selection == Selection::default(),
             guesses: Vec::new(),
+            is_nameless: None,
         }
     }
 

@@ -8,6 +8,7 @@ mod extended_pins;
 mod lab;
 mod lookups;
 mod mesh;
+mod nameless;
 mod shedding;
 mod slowness;
 

@@ -85,7 +85,15 @@ impl PendingBatch {
         }
     }
 
-    fn ask(&mut self, asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
+    fn ask(&mut self, mut asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
+        let apart = asking.labs.extract_if(.., |lab| self.nameless.apart.contains(lab));
+        for lab in Vec::from_iter(apart) {
+            self.ask_together(Asking { labs: vec![lab], ..asking }, thresholds, outbox);
+        }
+        self.ask_together(asking, thresholds, outbox);
+    }
+
+    fn ask_together(&mut self, asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
         let Asking { labs, is_exact, is_repair, is_first_wave } = asking;
         if labs.is_empty() {
             return;

@@ -2,12 +2,13 @@
 
 mod asking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::findings::{Findings, Verdict};
 use super::guess::Hindsight;
+use super::nameless::Nameless;
 use super::standings::{Standing, Standings};
 use super::wave::FirstWave;
 use crate::phases::PhaseClock;
@@ -42,6 +43,8 @@ pub struct Answer {
     pub counts: BTreeMap<u16, Count>,
     /// Labs that had to vouch and were beyond their pins: each as it was pinned, and what it named.
     pub labs_ahead: Vec<(Member, Named)>,
+    /// By ordinal: the covered labs of which hits were left out as [nameless](Batch::is_nameless).
+    pub nameless: BTreeSet<u16>,
 }
 
 /// Requests to be sent, each with the number of its fan-out.
@@ -69,6 +72,7 @@ pub(super) struct PendingBatch {
     repaired_labs: usize,
     labs: Standings,
     findings: Findings,
+    pub nameless: Nameless,
     labs_ahead: Vec<(Member, Named)>,
     /// Some lab may be due.
     has_due: bool,
@@ -105,6 +109,7 @@ impl PendingBatch {
             are_guesses_due: false,
             labs: Standings::new(&batch),
             findings: Findings::default(),
+            nameless: Nameless::default(),
             labs_ahead: Vec::new(),
             has_due: true,
             has_news: true,
@@ -141,7 +146,7 @@ impl PendingBatch {
     }
 
     /// Takes in a reply that a relay has vetted.
-    pub fn merge(&mut self, fanout: u64, reply: Reply) {
+    pub fn merge(&mut self, fanout: u64, mut reply: Reply) {
         let rounds = &self.findings.rounds;
         let Ok(round) = rounds.binary_search_by_key(&fanout, |round| round.fanout) else { return };
         let (mut covers, mut disowned) = (Vec::with_capacity(reply.outcomes.len()), Vec::new());
@@ -157,6 +162,13 @@ impl PendingBatch {
         let writing = TIME_PER_FORM_BYTE * form_bytes(&reply.counts) as u32;
         self.cut_off -= writing.min(self.cut_off - self.earliest_cut_off);
         self.is_plain &= reply.named.is_empty();
+        if let Some(test) = self.batch.is_nameless
+            && !self.nameless.sift(&mut reply, test, &self.batch.params.options)
+        {
+            // Nothing settles its labs now, so a repair asks them again.
+            covers.clear();
+            self.is_plain = false;
+        }
         self.findings.add(round, reply, (covers, disowned), &self.batch.params.options);
         self.findings.disown_other_contexts(&heard_twice, &self.batch.params);
         self.has_news = true;
@@ -344,7 +356,7 @@ impl PendingBatch {
     pub fn into_answer(self, verdict: Verdict, now: Instant) -> (Answer, Hindsight) {
         let reason = |lab| self.labs[lab].reason.filter(|_| !self.lacks_only_time(lab, now));
         let unsettled = || verdict.unsettled.iter().map(|&(lab, _)| lab);
-        let missing =
+        let missing: BTreeMap<_, _> =
             unsettled().map(|lab| (lab, reason(lab).unwrap_or(Reason::Deadline))).collect();
         let (lost, few) = (
             unsettled().filter(|&lab| self.labs[lab].is_current()).count(),
@@ -357,10 +369,9 @@ impl PendingBatch {
         };
         let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
         let (roster, labs_ahead) = (self.labs.into_roster(), self.labs_ahead);
-        (
-            Answer { era: self.batch.params.era, roster, missing, hits, counts, labs_ahead },
-            hindsight,
-        )
+        let (era, mut nameless) = (self.batch.params.era, self.nameless.senders);
+        nameless.retain(|lab| !missing.contains_key(lab));
+        (Answer { era, roster, missing, hits, counts, labs_ahead, nameless }, hindsight)
     }
 }
 
