@@ -124,7 +124,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
 | [real-network.md](real-network.md) | Why a mesh on really delayed packets did far worse than on the simulator, and why nodes restart BBR |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
-| [Where the time goes](where-the-time-goes.md) | The phases of a search and the machines' time, measured on real machines |
+| [where-the-time-goes.md](where-the-time-goes.md) | The phases of a search and the machines' time, measured on real machines |
 | [reading-requests.md](reading-requests.md) | JSON at the gateway |
 
 | Checking | |
@@ -172,7 +172,6 @@ In the order in which we would take them on.
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).
 4. **Cold frames.** Among 2,000 thin labs, labs cost twice their floor and leaves four times ([cold-frames.md](cold-frames.md)). Among 200, the highest rate is only 1.1 to 1.2 times that of 0.2.0.
 5. **The width of the tiers has a fixed price,** about 25 cores for 256 leaves and 128 regionals, whatever the load ([full-size-run.md](full-size-run.md)).
-| [Where the time goes](where-the-time-goes.md) | The phases of a search and the machines' time, measured on real machines |
 
 The breaches of promises that are still open are in [bugs/](bugs).
 
