@@ -45,4 +45,3 @@ A clean stop proves nothing, since the node may start again, read the directory,
 - The `join` of 0.4.0 opens no handover.
 - An operator who wrongly calls a machine stopped gets the old fault back.
 - A copy of a key on a second machine is the same key, and nothing here tells the two apart.
-- A node that loses `peers.json` with its disk forgets a peer that it has dropped, until that one dials it again.

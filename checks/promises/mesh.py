@@ -61,7 +61,8 @@ class Mesh(NamedMesh):
             texts = {name: Path(self.nodes[name]["argv"][-1]).read_text() for name in nodes}
             kept, is_proxied = nodes[:place % 3 + 1], place // 3 % 2 == 0
             for name in kept:
-                Path(self.nodes[name]["data_dir"], "peers.json").unlink(missing_ok=True)  # As if the lab had never had more nodes.
+                for callers in Path(self.nodes[name]["data_dir"], "peers.json"), Path(self.nodes[name]["argv"][-1]).with_name("policy.toml.peers"):
+                    callers.unlink(missing_ok=True)  # As if the lab had never had more nodes.
                 peers = []
                 for peer in kept:
                     port = int(re.search(r'peer_listen = ".*:(\d+)"', texts[peer])[1])

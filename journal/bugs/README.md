@@ -75,6 +75,10 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W225 | [A withdrawal is refused although it has taken effect](W225-refused-withdrawal-has-taken-effect.md) |
 | W220 | [A lab replaces while its node of 0.4.0 is down](W220-replacement-passes-a-stopped-node.md) |
 | W130 | [An earlier upload is erased although its record is on its way](W130-discarded-upload-has-a-record.md) |
+| W290 | [`lab settle --adopt --accept-loss` accepted the loss even if the adoption was refused](W290-refused-adoption-accepts-the-loss.md) |
+| W291 | [`lab settle --adopt` doubled live scans unasked](W291-adoption-doubles-live-scans.md) |
+| W292 | [A node that lost `peers.json` forgot a peer that was dropped](W292-lost-list-forgets-a-dropped-peer.md) |
+| W293 | [A grant with `--lift` ended a removal even if it then failed](W293-failed-grant-lifts-a-removal.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |

@@ -7,9 +7,10 @@ from checks.harness.silent_cuts import isolate
 from checks.harness.verdict import need, until, within
 
 
-def is_stale_or_stuck(is_swapped):
+def is_stale_or_stuck(is_swapped, loses=None):
     """The lab must confirm no deposit or withdrawal while that node vouches for the old ones at that gateway. It must go on once the node is stopped
-    and the curator has said so. If it `is_swapped`, a new node takes its place in `peers`, and the changes go to that one."""
+    and the curator has said so. If it `is_swapped`, a new node takes its place in `peers`, and the changes go to that one.
+    The other node `loses` the file that this pattern matches, as it restarts."""
     isolate()
     with founded(TwoSites) as mesh:
         def changes():
@@ -36,7 +37,10 @@ def is_stale_or_stuck(is_swapped):
             edit("new", f', "{old}"', "")
             mesh.start("new")
         edit("peer", f'"{old}"', f'"{new}"' * (node == "new"))
-        mesh.restart("peer")
+        mesh.stop("peer")
+        for file in (mesh.folder / "peer").rglob(loses) if loses else ():
+            file.unlink()
+        mesh.start("peer")
         if within(10, lambda: any(changes())):
             time.sleep(11)
             print("a change is confirmed, and the cut-off gateway gives", mesh.search([1, 2], 1))

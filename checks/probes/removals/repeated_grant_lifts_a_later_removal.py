@@ -3,7 +3,7 @@
 After the directory's backup, a researcher joins a group, and a lab is reinstated. The administrator's folder is backed up. Then the researcher
 is removed, and the lab suspended, each with exit 0. Both backups are restored, and all that `admin log` has is repeated, as directory.md says.
 `control` leaves the administrator's folder alone. `--skip` does too, and leaves out the removals, whose repetition "matters only if" no node heard.
-Afterwards, `--lift` must end both removals."""
+Afterwards, `--lift` must end both removals, but not in a grant that fails for a misspelt name (W293)."""
 import json
 import sys
 import time
@@ -41,6 +41,10 @@ with founded(OperatedMesh) as mesh:
     time.sleep(11)
     print(answer := mesh.search([1, 2]))
     if any(answer[2].values()):
+        sys.exit(1)
+    mesh.run("admin", "add-to-group", "consortium", "ada", "misspelt", "--lift")
+    if mesh.run("admin", "add-to-group", "consortium", "ada").returncode == 0:
+        print("a grant that failed has lifted the removal")
         sys.exit(1)
     mesh.admin("add-to-group", "consortium", "ada", "--lift")
     mesh.admin("reinstate-lab", "lake", "--lift")

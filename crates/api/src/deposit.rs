@@ -139,6 +139,8 @@ pub struct AdoptedFiles {
     pub deposits: Vec<u32>,
     /// How many files are still set aside, because they may no longer replace their deposits.
     pub left: u32,
+    /// With `accept_loss`: what the lab has given up, in words. It is null if nothing.
+    pub lost: Option<String>,
 }
 
 /// A file in a node's log that has no number, and is not searched.

@@ -226,14 +226,19 @@ impl Lab {
         self.ask(&Method::DELETE, "/v1/losses").await
     }
 
-    /// Has the files numbered that are set aside at the node. They may have scans of the withdrawn
-    /// deposits in `revive`, and withdraw those in `replace`.
-    pub async fn adopt(&self, revive: &[u32], replace: &[u32]) -> Result<api::AdoptedFiles, Error> {
-        let listed = |all: &[u32]| Vec::from_iter(all.iter().map(u32::to_string)).join(",");
-        let given = [("revive", revive), ("replace", replace)].into_iter();
-        let given = given.filter(|(_, numbers)| !numbers.is_empty());
-        let query = Vec::from_iter(given.map(|(name, all)| format!("{name}={}", listed(all))));
-        self.ask(&Method::POST, &format!("/v1/adoptions?{}", query.join("&"))).await
+    /// Has the files numbered that are set aside at the node. `answers` names each of `revive`,
+    /// `replace` and `beside` with its deposits.
+    pub async fn adopt(
+        &self,
+        answers: &[(&str, Vec<u32>)],
+        accept_loss: bool,
+    ) -> Result<api::AdoptedFiles, Error> {
+        let mut path = format!("/v1/adoptions?accept_loss={accept_loss}");
+        for (name, numbers) in answers.iter().filter(|(_, numbers)| !numbers.is_empty()) {
+            let listed = Vec::from_iter(numbers.iter().map(u32::to_string)).join(",");
+            path += &format!("&{name}={listed}");
+        }
+        self.ask(&Method::POST, &path).await
     }
 
     /// Says that the machines which the node replaces, or no longer lists as peers, are stopped.

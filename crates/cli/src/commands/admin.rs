@@ -324,8 +324,8 @@ async fn carry_out(
                 researcher: name.clone(),
                 group: group.clone(),
             };
-            lift.end(&folder()?, researchers.iter().map(from_group)).await?;
-            folder()?.add_to_group(&group, &researchers).await?;
+            let add = async || folder()?.add_to_group(&group, &researchers).await;
+            lift.grant(&folder()?, researchers.iter().map(from_group), add).await?;
             println!("Added {} to group {group}.", researchers.join(", "));
         }
         Task::RemoveFromGroup(Members { group, researchers }) => {
@@ -346,8 +346,8 @@ async fn carry_out(
         Task::ReinstateLab { name, lift } => {
             let lab =
                 directory().await?.roster().await?.labs.into_iter().find(|lab| lab.name == name);
-            lift.end(&folder()?, lab.map(|lab| Exclusion::Suspension(lab.id))).await?;
-            directory().await?.set_suspended(&name, false).await?;
+            let reinstate = async || Ok(directory().await?.set_suspended(&name, false).await?);
+            lift.grant(&folder()?, lab.map(|lab| Exclusion::Suspension(lab.id)), reinstate).await?;
             println!("Reinstated {name}.");
         }
         Task::AcceptLoss { name, loss } => {

@@ -286,6 +286,73 @@ async fn a_copy_of_an_upload_without_a_number_is_not_kept() {
     assert!(!log_file(&lab.data(LAB), &copy).exists());
 }
 
+/// Under the digest of these `bytes`, with the entries of these `seeds`.
+fn put_in_log(data: &std::path::Path, bytes: &[u8], seeds: [u32; 2]) {
+    let (library, digest) = (library::Library::open(data).unwrap(), blake3::hash(bytes));
+    let provenance = spectra::Provenance::of(spectra::Revision::CURRENT);
+    let entries = seeds.into_iter().flat_map(entries).map(Ok::<_, ()>);
+    library.stage_as(provenance, "a.mgf", digest.into(), entries).unwrap().unwrap();
+}
+
+/// What `lab settle` says as it refuses.
+async fn refusal_to_settle(curator: &Curator, flags: &str) -> String {
+    let output = curator.command(&format!("lab settle {flags}")).output().await.unwrap();
+    assert!(!output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn an_adoption_doubles_no_scan_unless_it_goes_beside_it() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    lab.reboot(LAB, |data| {
+        for (own, shared) in [(2, 1), (3, 8), (4, 8), (5, 9)] {
+            put_in_log(data, &file(own), [own, shared]);
+        }
+    });
+    let said = refusal_to_settle(&curator, "--adopt").await;
+    let is_named = |seed| said.contains(blake3::hash(&file(seed)).to_hex().as_str());
+    assert_eq!([2, 3, 4, 5].map(is_named), [true, true, true, false], "{said}");
+    assert!(said.contains("--beside 0,1 "), "{said}");
+    for half in ["--adopt --beside 0", "--adopt --beside 1"] {
+        assert!(refusal_to_settle(&curator, half).await.contains("--beside 0,1 "));
+    }
+    let list = curator.list().await;
+    assert_eq!((list.deposits.len(), list.set_aside.len()), (1, 4));
+
+    // A deposit that is made between two tries counts too.
+    assert_eq!(curator.deposit(9).await, 2);
+    assert!(refusal_to_settle(&curator, "--adopt --beside 0,1").await.contains("--beside 0,1,2 "));
+    let output = curator.command("lab settle --adopt --beside 0,1,2").output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    curator.await_holding(6).await;
+}
+
+#[tokio::test]
+async fn an_adoption_that_is_refused_accepts_no_loss() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, empty_directory) = (lab.curator(LAB), lab.back_up_directory());
+    curator.deposit(1).await;
+    lab.await_covered(&[1]).await;
+    lab.mesh.kill(LAB);
+    std::fs::remove_file(log_file(&lab.data(LAB), &file(1))).unwrap();
+    std::fs::remove_file(lab.data(LAB).join("ledger")).unwrap();
+    put_in_log(&lab.data(LAB), &file(2), [2, 3]);
+    lab.restore_directory(empty_directory);
+    lab.mesh.restart(LAB).unwrap();
+    let (client, digest) = (curator.client(), blake3::hash(&file(3)).to_hex());
+    eventually(async || client.withdraw_file(&digest).await.map_err(|it| it.to_string())).await;
+    // The lab learns the withdrawn scans.
+    post(&curator, &file(3), "").await.unwrap_err();
+
+    assert!(refusal_to_settle(&curator, "--adopt --accept-loss").await.contains("--revive 0 "));
+    let output = curator.command("lab settle --adopt --accept-loss --revive 0").output().await;
+    let said = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(said.contains("goes on, although it has lost"), "{said}");
+    assert_eq!(curator.list().await.deposits.len(), 1);
+}
+
 #[tokio::test]
 async fn an_adoption_brings_no_withdrawn_scan_back_unless_it_is_revived() {
     let mut lab = Lab::of_nodes(1).await;
@@ -293,12 +360,8 @@ async fn an_adoption_brings_no_withdrawn_scan_back_unless_it_is_revived() {
     curator.deposit(1).await;
     let copy = with_one_scan_of(1, 9);
     lab.reboot(LAB, |data| {
-        for (bytes, seeds) in [(&copy, [9, 1]), (&file(2), [2, 3])] {
-            let (library, digest) = (library::Library::open(data).unwrap(), blake3::hash(bytes));
-            let provenance = spectra::Provenance::of(spectra::Revision::CURRENT);
-            let entries = seeds.into_iter().flat_map(entries).map(Ok::<_, ()>);
-            library.stage_as(provenance, "a.mgf", digest.into(), entries).unwrap().unwrap();
-        }
+        put_in_log(data, &copy, [9, 1]);
+        put_in_log(data, &file(2), [2, 3]);
     });
     let digest = curator.list().await.deposits[0].digest.clone();
     curator.client().withdraw(1, Some(&digest)).await.unwrap();

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{Command, State};
 use crate::{Admission, Cursor, DirectoryError, Entrant, Exclusion, NewResearcher, Revocation};
 
+const CAME_BACK: &str = "came back after a restore of the directory";
+
 /// Logs hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
@@ -56,6 +58,13 @@ impl Amendment {
             Amendment::DismissResearcher(name) => Command::DismissResearcher(name),
             Amendment::RevokeResearcher(name) => Command::RevokeResearcher(name),
         }
+    }
+}
+
+impl DirectoryError {
+    /// Whether a grant was refused because it would end a removal that has come back.
+    pub fn is_for_returned_removal(&self) -> bool {
+        matches!(self, DirectoryError::Invalid(why) if why.contains(CAME_BACK))
     }
 }
 
@@ -104,9 +113,9 @@ impl State {
                 ),
             };
         Err(DirectoryError::Invalid(format!(
-            "{what} came back after a restore of the directory, and was not undone since, so it \
-             stands. If you are repeating an earlier command, leave that one out. To end it now, run \
-             `spectramesh admin {command} --lift`"
+            "{what} {CAME_BACK}, and was not undone since, so it stands. If you are repeating an \
+             earlier command, leave that one out. To end it now, run `spectramesh admin {command} \
+             --lift`"
         )))
     }
 

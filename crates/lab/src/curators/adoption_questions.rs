@@ -1,6 +1,7 @@
-//! An adoption brings no withdrawn scan back and withdraws no deposit, unless its curator says so.
+//! An adoption brings no withdrawn scan back, withdraws no deposit and doubles no scan, unless its
+//! curator says so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use library::{Digest, Likeness};
 
@@ -88,6 +89,48 @@ pub async fn refuse_replacement(api: &CuratorApi, replace: &[u32]) -> Result<(),
         replacements.len(),
         listed(&numbers),
         shown(&replacements)
+    )))
+}
+
+/// Fails with a question if a file that is set aside has scans of a live deposit which `beside` does
+/// not name and the file does not replace. The other files count too, and go by 0.
+pub async fn refuse_doubling(api: &CuratorApi, beside: &[u32]) -> Result<(), DepositError> {
+    let (files, searched) = api.driver.query(|machine| {
+        let files = machine.set_aside().filter(|it| !machine.is_withdrawn(it));
+        (BTreeSet::from_iter(files.copied()), machine.files_to_be_searched())
+    });
+    if files.is_empty() {
+        return Ok(());
+    }
+    let numbers = BTreeMap::from_iter(searched?.into_iter().chain(files.iter().map(|it| (*it, 0))));
+    let (known, from_log) = (api.shared_scans.clone(), sample_reader(api.driver.clone()));
+    let all = numbers.keys().copied().collect();
+    let looking = api.driver.storage().blocking(move |disk| {
+        let pairs = known.lock().find(&files, &all, disk, from_log)?;
+        let with_reading = |(file, other)| Some((file, disk.library.reading_of(&file)?, other));
+        Ok::<_, library::Error>(Vec::from_iter(pairs.into_iter().filter_map(with_reading)))
+    });
+    let pairs = looking.await?;
+    let (copies, doubled): (BTreeSet<_>, BTreeSet<_>) = api.driver.query(|machine| {
+        let unasked = |&(file, provenance, other)| {
+            let replaced = machine.replaced_by_upload(file, provenance).map(|old| old.digest);
+            let number = numbers[&other];
+            (replaced != Some(other) && !beside.contains(&number)).then_some((file, number))
+        };
+        pairs.iter().filter_map(unasked).unzip()
+    });
+    if copies.is_empty() {
+        return Ok(());
+    }
+    let all = listed(&doubled.iter().chain(beside).copied().collect());
+    let zero = if doubled.contains(&0) { " (0 is another of these files)" } else { "" };
+    Err(DepositError::AdoptionAsks(format!(
+        "no file was adopted, since spectra of deposit {}{zero} are in {} of them: {}. Delete each \
+         unwanted `log/DIGEST.deposit`, and restart the node. To have those spectra twice, add \
+         --beside {all} (beside={all})",
+        listed(&doubled),
+        copies.len(),
+        shown(&copies)
     )))
 }
 

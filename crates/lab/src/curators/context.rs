@@ -10,10 +10,12 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderMap, header};
 use directory::DirectoryClient;
 use library::Digest;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::bare_numbers::BareNumbers;
 use super::block_spread::SpreadWatch;
+use super::shared_scans::SharedScans;
 use super::upload_places::UploadPlaces;
 use super::upload_progress::UploadProgress;
 use crate::access::AccessStore;
@@ -47,6 +49,7 @@ pub struct CuratorApi {
     pub(super) directory: DirectoryClient,
     pub(super) progress: UploadProgress,
     pub(super) bare_numbers: BareNumbers,
+    pub(super) shared_scans: Arc<Mutex<SharedScans>>,
     curators: Curators,
 }
 
@@ -71,6 +74,7 @@ impl CuratorApi {
             parsers,
             spread,
             directory,
+            shared_scans: Arc::default(),
             progress: UploadProgress::default(),
             bare_numbers,
             curators,

@@ -19,6 +19,7 @@ mod read_ahead;
 mod saving;
 mod searches;
 mod settlement;
+mod shared_scans;
 mod upload;
 mod upload_places;
 mod upload_progress;
@@ -42,7 +43,7 @@ pub fn router(
     status: Router,
 ) -> Router {
     Router::new()
-        .route("/v1/adoptions", post(settlement::adopt))
+        .route("/v1/adoptions", post(settlement::adopt).layer(Extension(losses.clone())))
         .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
         .route("/v1/deposits/{number}", delete(deposits::withdraw))
         .route("/v1/deposits/{number}/digest/{digest}", put(settlement::settle))

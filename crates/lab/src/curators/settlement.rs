@@ -9,7 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 
-use super::adoption_questions::{refuse_replacement, refuse_revival};
+use super::adoption_questions::{refuse_doubling, refuse_replacement, refuse_revival};
 use super::context::CuratorApi;
 use super::deposits::numbers_in;
 use crate::chores::losses::LossWatch;
@@ -34,10 +34,14 @@ pub async fn settle(
 pub struct AdoptionParameters {
     revive: Option<String>,
     replace: Option<String>,
+    beside: Option<String>,
+    #[serde(default)]
+    accept_loss: bool,
 }
 
 pub async fn adopt(
     State(api): State<Arc<CuratorApi>>,
+    Extension(losses): Extension<Arc<LossWatch>>,
     parameters: Result<Query<AdoptionParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<Json<AdoptedFiles>, Problem> {
@@ -45,27 +49,44 @@ pub async fn adopt(
     let parameters = parameters.map_err(|error| Problem::bad_request(error.body_text()))?;
     let revive = numbers_in("revive", &parameters.revive)?;
     let replace = numbers_in("replace", &parameters.replace)?;
+    let beside = numbers_in("beside", &parameters.beside)?;
     let asking = async {
         api.driver.request(Request::CatchUp).await?;
         refuse_revival(&api, &revive).await?;
-        refuse_replacement(&api, &replace).await
+        refuse_replacement(&api, &replace).await?;
+        refuse_doubling(&api, &beside).await
     };
     api.driver.storage().unless_hung(0, asking).await??;
-    match api.driver.storage().unless_hung(0, api.driver.request(Request::Adopt)).await? {
+    let order = || api.driver.storage().unless_hung(0, api.driver.request(Request::Adopt));
+    // The order comes first. It may mend the loss, and no new deposit then gets ahead of the files.
+    let (mut outcome, mut lost) = (order().await?, None);
+    if parameters.accept_loss && outcome.as_ref().err().is_none_or(awaits_acceptance) {
+        lost = losses.accept().await.map_err(Refusal::NotRecorded)?.describe();
+        if outcome.is_err() {
+            outcome = order().await?;
+        }
+    }
+    match outcome {
         Ok(Response::Adopted(mut deposits)) => {
             deposits.sort_unstable();
             let left = api.driver.query(|machine| machine.set_aside().count() as u32);
-            Ok(Json(AdoptedFiles { lab: api.lab.clone(), deposits, left }))
+            Ok(Json(AdoptedFiles { lab: api.lab.clone(), deposits, left, lost }))
         }
         Ok(_) => unreachable!("an adoption is answered with its numbers"),
-        Err(Refusal::Directory(error)) if error.is_for_lost_number() => Err(Problem::new(
-            StatusCode::CONFLICT,
-            "the files may get other numbers than their receipts have, so they are numbered only \
+        Err(refusal) if awaits_acceptance(&refusal) && !parameters.accept_loss => {
+            Err(Problem::new(
+                StatusCode::CONFLICT,
+                "the files may get other numbers than their receipts have, so they are numbered only \
              once the lab's loss is accepted. Start the lab on a later copy of its `data_dir`, or \
              run `spectramesh lab settle --adopt --accept-loss`",
-        )),
+            ))
+        }
         Err(refusal) => Err(refusal.into()),
     }
+}
+
+fn awaits_acceptance(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Directory(error) if error.is_for_lost_number())
 }
 
 pub async fn accept_loss(

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use directory::RecordedDeposit;
 use library::Digest;
 
-use super::{LabMachine, ListedContext, ListedDeposit, Refusal};
+use super::verdict::to_compare;
+use super::{LabMachine, ListedContext, ListedDeposit, Refusal, Sender};
 
 const PAGE_ROWS: usize = 4096;
 
@@ -79,6 +80,14 @@ impl LabMachine {
     pub fn deposits_so_far(&self) -> u32 {
         let inventory = &self.services.inventory;
         inventory.ledger().count() + inventory.unnumbered.unsettled_count() as u32
+    }
+
+    /// The live deposits of the log, and the files that may soon be, each with its number or else 0.
+    pub fn files_to_be_searched(&self) -> Result<Vec<(Digest, u32)>, Refusal> {
+        let inventory = &self.services.inventory;
+        let held = to_compare(Sender::Command, inventory)?.held.into_iter();
+        let numbered = held.map(|(it, _)| (it, inventory.ledger().number_of(&it).unwrap_or(0)));
+        Ok(numbered.filter(|(_, number)| !inventory.ledger().is_retired(*number)).collect())
     }
 
     /// See [`api::Removals::kept`].

@@ -95,6 +95,8 @@ impl Storage {
         let names = EncryptedNames { keys: NameKeys::open(&key, endpoint.config(), data_dir) };
         let withdrawn_hashes = WithdrawnHashes::open(data_dir, &policy_file.path)
             .context("cannot list the spectrum hashes of the withdrawn deposits")?;
+        let (files, own) = (endpoint.config(), endpoint.identity());
+        let old_machines = old_machines::OldMachines::open(data_dir, &policy_file.path, files, own);
         Ok(Storage {
             library,
             names,
@@ -102,11 +104,7 @@ impl Storage {
             tip_file: TipFile::of(id, &authority, &policy_file.path),
             policy_file,
             read_alike: read_alike::ReadAlike::open(data_dir),
-            old_machines: old_machines::OldMachines::open(
-                data_dir,
-                endpoint.config(),
-                &endpoint.identity().name,
-            ),
+            old_machines,
             withdrawn_hashes,
             held_index: HashIndex::in_folder(data_dir.join("hashes/held")),
             withdrawn_index: HashIndex::in_folder(data_dir.join("hashes/withdrawn")),

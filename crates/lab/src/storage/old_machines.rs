@@ -30,21 +30,37 @@ pub struct OldMachines {
     awaited: Mutex<Option<Awaited>>,
     /// By name.
     callers: Mutex<BTreeMap<String, Caller>>,
-    callers_file: PathBuf,
+    /// Nobody else knows them, so they lie beside the policy too, which outlasts `data_dir`. A node
+    /// that loses both has lost its key, and begins with a handover.
+    callers_files: [PathBuf; 2],
     saving: Mutex<()>,
 }
 
 impl OldMachines {
-    /// Blocks.
-    pub fn open(data_dir: &Path, files: &NetConfig, own_name: &str) -> OldMachines {
-        let (handover, callers_file) = (Handover::of_key(files), data_dir.join("peers.json"));
-        let saved = std::fs::read(&callers_file).unwrap_or_default();
-        let mut callers: BTreeMap<String, _> = serde_json::from_slice(&saved).unwrap_or_default();
-        // The folder may be a copy of a peer's.
-        callers.remove(own_name);
-        let callers = Mutex::new(callers);
+    /// Blocks. It writes again a list of callers that is lost or damaged.
+    pub fn open(data_dir: &Path, policy: &Path, files: &NetConfig, own: &Identity) -> OldMachines {
+        let callers_files = [policy.with_added_extension("peers"), data_dir.join("peers.json")];
+        let saved = callers_files.each_ref().map(|file| {
+            let text = std::fs::read(file).unwrap_or_default();
+            serde_json::from_slice::<BTreeMap<String, Caller>>(&text).unwrap_or_default()
+        });
+        let mut callers = BTreeMap::<String, Caller>::new();
+        for (name, caller) in saved.iter().flatten() {
+            // A folder may be a copy of a peer's, or have served another lab.
+            let is_peer = *name != own.name && caller.key.lab == own.lab;
+            if is_peer && callers.get(name).is_none_or(|known| known.listed_among.is_empty()) {
+                callers.insert(name.clone(), caller.clone());
+            }
+        }
+        let is_saved = saved.iter().all(|list| *list == callers);
+        let (handover, callers) = (Handover::of_key(files), Mutex::new(callers));
         let awaited = Mutex::new(handover.unconfirmed());
-        OldMachines { handover, awaited, callers, callers_file, saving: Mutex::default() }
+        let machines =
+            OldMachines { handover, awaited, callers, callers_files, saving: Mutex::default() };
+        if !is_saved {
+            machines.save_callers();
+        }
+        machines
     }
 
     /// In words, while it is open.
@@ -110,8 +126,10 @@ impl OldMachines {
     pub fn save_callers(&self) {
         let _alone = self.saving.lock();
         let text = serde_json::to_string(&self.callers()).expect("they are plain data");
-        if let Err(error) = net::replace_file(&self.callers_file, &text, 0o644) {
-            tracing::warn!(%error, "cannot note which nodes count on this one");
+        for file in &self.callers_files {
+            if let Err(error) = net::replace_file(file, &text, 0o644) {
+                tracing::warn!(%error, "cannot note which nodes count on this one");
+            }
         }
     }
 }
@@ -120,13 +138,38 @@ impl OldMachines {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_node_on_a_copy_of_its_peers_folder_does_not_wait_for_itself() {
+    fn node(name: &str, lab: u32) -> Identity {
+        Identity::lab(name, spectra::LabId(lab), "hill")
+    }
+
+    fn open(folder: &Path, own: &Identity) -> OldMachines {
+        OldMachines::open(folder, &folder.join("policy.toml"), &NetConfig::in_dir(folder), own)
+    }
+
+    /// That of `first`, which `second` has dialled.
+    fn folder_with_a_caller() -> tempfile::TempDir {
         let folder = tempfile::tempdir().unwrap();
-        let open = |name| OldMachines::open(folder.path(), &NetConfig::in_dir(folder.path()), name);
-        let first = open("first");
-        first.note_caller(&Identity::lab("second", spectra::LabId(0), "hill"));
+        let first = open(folder.path(), &node("first", 0));
+        first.note_caller(&node("second", 0));
         first.save_callers();
-        assert_eq!(["first", "second"].map(|name| open(name).callers().len()), [1, 0]);
+        folder
+    }
+
+    #[test]
+    fn a_node_waits_neither_for_itself_nor_for_another_labs_nodes() {
+        let callers_of = |own| open(folder_with_a_caller().path(), &own).callers().len();
+        assert_eq!(
+            [node("first", 0), node("second", 0), node("first", 1)].map(callers_of),
+            [1, 0, 0]
+        );
+    }
+
+    #[test]
+    fn the_callers_outlast_the_loss_of_one_list_and_then_of_the_other() {
+        let folder = folder_with_a_caller();
+        for file in ["peers.json", "policy.toml.peers", "peers.json"] {
+            std::fs::write(folder.path().join(file), "damaged").unwrap();
+            assert_eq!(open(folder.path(), &node("first", 0)).callers().len(), 1);
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use admin::{ActLog, AdminFolder};
 use anyhow::ensure;
-use directory::Exclusion;
+use directory::{DirectoryError, Exclusion};
 
 #[derive(clap::Args)]
 pub struct Lift {
@@ -12,15 +12,26 @@ pub struct Lift {
 }
 
 impl Lift {
-    pub async fn end(
+    /// Makes a grant. With the flag, it ends the `removals` only once they are all that stands in
+    /// the way, so that a grant which fails for a misspelt name lifts nothing.
+    pub async fn grant<T>(
         &self,
         folder: &AdminFolder,
         removals: impl IntoIterator<Item = Exclusion>,
-    ) -> anyhow::Result<()> {
-        if self.lift {
-            folder.directory().await?.lift(removals.into_iter().collect()).await?;
+        grant: impl AsyncFn() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        match grant().await {
+            Err(error)
+                if self.lift
+                    && error
+                        .downcast_ref()
+                        .is_some_and(DirectoryError::is_for_returned_removal) =>
+            {
+                folder.directory().await?.lift(removals.into_iter().collect()).await?;
+                grant().await
+            }
+            outcome => outcome,
         }
-        Ok(())
     }
 }
 

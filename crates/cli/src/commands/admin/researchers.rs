@@ -32,19 +32,18 @@ impl Newcomer {
     pub async fn add(self, folder: &AdminFolder) -> anyhow::Result<()> {
         let Newcomer { name, group: groups, replace, expires, lift } = self;
         groups.iter().try_for_each(|group| directory::check_name(group))?;
-        let from_group = |group: &String| Exclusion::FromGroup {
-            researcher: name.clone(),
-            group: group.clone(),
-        };
-        let removals = groups.iter().map(from_group).chain([Exclusion::Dismissal(name.clone())]);
-        lift.end(folder, removals.filter(|_| replace)).await?;
-        let token = folder.add_researcher(&name, replace, end_after(expires)?).await?;
+        let admit = async || folder.add_researcher(&name, replace, end_after(expires)?).await;
+        let token = lift.grant(folder, [Exclusion::Dismissal(name.clone())], admit).await?;
         eprintln!("The token of {name}, which is shown only now:");
         println!("{}", token.secret);
         for group in groups {
-            let directory = folder.directory().await?;
-            directory.set_group(&group, std::slice::from_ref(&name), true).await.with_context(|| {
-                format!("the token works, but {name} may not be in {group}; use `admin add-to-group`")
+            let removal = Exclusion::FromGroup { researcher: name.clone(), group: group.clone() };
+            let names = std::slice::from_ref(&name);
+            let add = async || Ok(folder.directory().await?.set_group(&group, names, true).await?);
+            lift.grant(folder, [removal], add).await.with_context(|| {
+                format!(
+                    "the token works, but {name} may not be in {group}; use `admin add-to-group`"
+                )
             })?;
         }
         Ok(())

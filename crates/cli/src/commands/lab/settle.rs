@@ -24,6 +24,10 @@ pub struct Arguments {
     /// Answers the lab, if one of those files would replace this deposit: withdraw it for good.
     #[arg(long, value_name = "NUMBER", value_delimiter = ',', requires = "adopt")]
     replace: Vec<u32>,
+    /// Answers the lab, if it finds spectra of this live deposit in those files: keep both. 0 stands
+    /// for the other files.
+    #[arg(long, value_name = "NUMBER", value_delimiter = ',', requires = "adopt")]
+    beside: Vec<u32>,
     /// The machine that this node replaces, and any that was taken out of its `peers`, is stopped for
     /// good. The lab then confirms changes without waiting until they are shut out.
     #[arg(long, conflicts_with_all = ["deposit", "keep", "accept_loss", "adopt"])]
@@ -45,6 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         adopt,
         revive,
         replace,
+        beside,
         old_machine_is_stopped,
         lab,
     } = arguments;
@@ -58,15 +63,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let Some((deposit, keep)) = deposit.zip(keep) else {
-        // The order comes first, so that no new deposit gets ahead of the files.
-        let order = || runtime.block_on(lab.adopt(&revive, &replace));
-        let mut adoption = adopt.then(order);
-        if accept_loss {
-            let api::AcceptedLoss { lab: name, lost } = runtime.block_on(lab.accept_loss())?;
-            println!("{}", after_accepting(&name, lost));
-            adoption = adoption.map(|first| first.or_else(|_| order()));
+        if adopt {
+            let answers = [("revive", revive), ("replace", replace), ("beside", beside)];
+            let adopted = runtime.block_on(lab.adopt(&answers, accept_loss))?;
+            if accept_loss {
+                println!("{}", after_accepting(&adopted.lab, adopted.lost.clone()));
+            }
+            print_adoption(adopted);
+        } else {
+            let api::AcceptedLoss { lab, lost } = runtime.block_on(lab.accept_loss())?;
+            println!("{}", after_accepting(&lab, lost));
         }
-        adoption.transpose()?.into_iter().for_each(print_adoption);
         return Ok(ExitCode::SUCCESS);
     };
     let settled = runtime.block_on(lab.settle(deposit, &keep))?;
