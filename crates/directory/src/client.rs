@@ -265,6 +265,7 @@ impl DirectoryClient {
     ) -> Result<News, DirectoryError> {
         match self.ask_preferred(&Request::CheckIn { report: report.into(), cursor, wait }).await? {
             Reply::News(news) => Ok(news),
+            Reply::NewsForLab(news, bars) => Ok(News { bars: Some(bars), ..news }),
             _ => Err(out_of_turn()),
         }
     }

@@ -78,7 +78,10 @@ pub enum Reply {
     LastCheckIns(Vec<LastCheckIn>),
     Roster(Roster),
     Status(ReplicaStatus),
-    Revoked { all: Revoked, is_current: bool },
+    Revoked {
+        all: Revoked,
+        is_current: bool,
+    },
     Cursor(Cursor),
     LostVolumes(Vec<u32>),
     EraEnds(Era, Arc<EraEnds>),
@@ -93,6 +96,8 @@ pub enum Reply {
     Bars(Era, Vec<[u8; 32]>),
     Awaited(Awaited),
     Notices(Vec<Vec<u8>>),
+    /// With [`News::bars`]. Since level 17.
+    NewsForLab(News, u32),
 }
 
 impl Reply {
@@ -103,7 +108,12 @@ impl Reply {
         {
             revocations.retain(|one| one.revocation.level() <= version);
         }
-        self
+        match self {
+            Reply::News(news @ News { bars: Some(bars), .. }) if version >= net::Level::THIRD => {
+                Reply::NewsForLab(news, bars)
+            }
+            other => other,
+        }
     }
 }
 

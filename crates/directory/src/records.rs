@@ -192,6 +192,9 @@ pub struct News {
     /// The number of the latest [`RollCall`] that an administrator has asked for, or 0.
     pub roll_call: u64,
     pub tree: TreeNews,
+    /// How many bars the node's lab has. It travels beside the rest, and not from a replica of 0.4.
+    #[serde(skip)]
+    pub bars: Option<u32>,
 }
 
 impl News {

@@ -45,8 +45,8 @@ pub async fn report_forever(
         lab.notices.hear_directory(news);
         lab.losses.hear(news);
         tree.hear(&news.tree);
-        let News { cursor, withdrawn, retired, has_left, .. } = *news;
-        driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left });
+        let News { cursor, withdrawn, retired, has_left, bars, .. } = *news;
+        driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left, bars });
     };
     check_in::forever_with_hooks(
         endpoint,

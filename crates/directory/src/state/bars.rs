@@ -50,6 +50,11 @@ impl State {
         Ok(all.take(MAX_BARS_AT_ONCE).copied().collect())
     }
 
+    /// It only grows within an era.
+    pub fn bar_count(&self, id: LabId) -> u32 {
+        self.bars.0.get(&id).map_or(0, |all| all.len() as u32)
+    }
+
     pub(super) fn bars(&self, id: LabId, digest: &[u8; 32]) -> bool {
         self.bars.0.get(&id).is_some_and(|all| all.contains(digest))
     }

@@ -108,6 +108,7 @@ impl State {
             has_left: lab.is_some_and(|lab| lab.has_left),
             notices: Vec::new(),
             roll_call: 0,
+            bars: node.lab_id().map(|id| self.bar_count(id)),
         }
     }
 }

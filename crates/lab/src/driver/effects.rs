@@ -72,6 +72,7 @@ impl Effects {
                 };
                 Event::Read(reading.await)
             }
+            Action::ReadBars => Event::BarsRead(directory.bars().await.map(|(_, all)| all)),
             Action::ReadNames { after } => {
                 let page = directory.ledger_page(after).await;
                 Event::NamesRead(page.map(|page| storage.names.open_page(page)))

@@ -45,6 +45,11 @@ impl BarMirror {
         self.era
     }
 
+    /// Whether the ledger has all of the `count` that the directory keeps in this era.
+    pub fn has_all(&self, era: Era, count: u32) -> bool {
+        count == 0 || self.era == Some(era) && count as usize <= self.recorded.len()
+    }
+
     pub fn is_declined(&self) -> bool {
         self.is_declined
     }

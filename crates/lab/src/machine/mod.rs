@@ -214,13 +214,17 @@ impl LabMachine {
                 reconciler.losses = losses;
             }
             Event::LeaseWanted => peers.want_word(),
-            Event::CheckedIn { era, withdrawn, retired, has_left } => {
+            Event::CheckedIn { era, withdrawn, retired, has_left, bars: count } => {
+                if reconciler.has_read() && !has_left {
+                    services.policy_marks.on_check_in(era, count, bars, peers, turn);
+                }
                 // The administrator's, of which no gateway may be able to tell.
                 if !has_left && retired as usize > inventory.ledger().retired().len() {
                     reconciler.request();
                 }
                 reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
             }
+            Event::BarsRead(bars) => services.policy_marks.on_read(bars, inventory.ledger_mut()),
             Event::Hint(hint) => upkeep.on_hint(hint, services),
             Event::Notice(notice) => upkeep.on_notice(notice, services),
             Event::UploadBegan => inventory.uploads += 1,

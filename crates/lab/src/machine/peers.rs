@@ -106,6 +106,10 @@ impl Peers {
         !self.all.is_empty() && self.all.iter().all(|peer| peer.is_down)
     }
 
+    pub fn is_any_down(&self) -> bool {
+        self.all.iter().any(|peer| peer.is_down)
+    }
+
     /// Those that answered last time come first.
     pub fn by_promise(&self) -> Vec<PeerId> {
         let mut ids = Vec::from_iter(0..self.all.len());

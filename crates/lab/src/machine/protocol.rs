@@ -116,7 +116,11 @@ pub enum Event {
         withdrawn: u32,
         retired: u32,
         has_left: bool,
+        /// How many it keeps, unless the replica is too old to say.
+        bars: Option<u32>,
     },
+    /// The end of [`Action::ReadBars`].
+    BarsRead(Result<Vec<Digest>, DirectoryError>),
     Hint(CatchUpHint),
     /// One for this lab, whose signature has been checked.
     Notice(RetirementNotice),
@@ -221,6 +225,8 @@ pub enum Action {
     Read { after: u32, notes_start: bool, reads_marks: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },
+    /// Reads the lab's withdrawn digests and marks alone. Ends in [`Event::BarsRead`].
+    ReadBars,
     /// Encrypts each name and context, and has the directory keep them. Ends in
     /// [`Event::ContextsRecorded`].
     RecordContexts(Era, Vec<ToSeal>),

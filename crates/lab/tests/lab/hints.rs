@@ -51,7 +51,7 @@ fn a_retirement_that_only_a_check_in_tells_of_is_read() {
     let now = DualClockInstant { monotonic: start.monotonic + Duration::from_secs(1), ..start };
     let reads_after = |retired| {
         let era = Era::numbered(1);
-        let news = Event::CheckedIn { era, withdrawn: 0, retired, has_left: false };
+        let news = Event::CheckedIn { era, withdrawn: 0, retired, has_left: false, bars: Some(0) };
         machine.handle(news, now).iter().any(|action| matches!(action, Action::Read { .. }))
     };
     assert_eq!([0, 1].map(reads_after), [false, true]);

@@ -58,6 +58,11 @@ impl World {
                     world.send(id, Event::Read(read.map(|(page, ..)| page)))
                 },
             ),
+            Action::ReadBars => self.call_directory(
+                host,
+                move |world| world.directory.state.bars_after(LabId(lab as u32), None),
+                move |world, bars| world.send(id, Event::BarsRead(bars)),
+            ),
             Action::Bar(era, digests) => self.call_directory(
                 host,
                 move |world| {

@@ -1,4 +1,4 @@
-//! Scenes in which a node comes back without a block, and hears no peer.
+//! Scenes in which a node lacks a block, and hears no peer that has it.
 
 use search::{Permission, PolicyEdit};
 use spectramesh_lab::machine::{Health, Request};
@@ -6,7 +6,7 @@ use spectramesh_lab::machine::{Health, Request};
 use crate::curators::ADA;
 use crate::files::PRECURSORS;
 use crate::two_histories::worlds;
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 
 impl World {
     /// Only the first node runs afterwards, on an old disk and without its policy.
@@ -58,5 +58,31 @@ fn a_curator_can_give_up_a_lost_block_for_good() {
         world.start_node(0);
         world.run_for(ms(12_000));
         assert!(world.gives_hits_to("bo"));
+    }
+}
+
+#[test]
+fn running_nodes_that_missed_a_block_answer_nobody_until_a_peer_brings_it() {
+    for mut world in worlds().filter(|world| world.nodes.len() > 1) {
+        world.save([1]);
+        let (first, until) = (Host::Node(0), world.now + ms(600_000));
+        for other in (1..world.nodes.len()).map(Host::Node) {
+            world.cuts.extend([((first, other), until), ((other, first), until)]);
+        }
+        world.run_for(ms(20_000));
+        assert!(world.gives_hits_to(ADA));
+        let researchers = [(ADA.into(), Some(Permission::Blocked))].into();
+        world.ask(Request::ChangePolicy(PolicyEdit { researchers, ..Default::default() }));
+        world.ask(Request::RecordPolicy);
+        world.stop_node(0, false);
+        world.run_for(ms(20_000));
+        assert!(!world.gives_hits_to(ADA));
+        assert!(world.nodes[1].running.as_ref().unwrap().status.has_lost_policy);
+
+        world.cuts.clear();
+        world.start_node(0);
+        world.run_for(ms(12_000));
+        assert!(world.nodes[1].running.as_ref().unwrap().status.health == Health::Sound);
+        assert!(world.gives_hits_to("bo") && !world.gives_hits_to(ADA));
     }
 }

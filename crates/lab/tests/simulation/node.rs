@@ -323,14 +323,15 @@ impl World {
             let (era, page) = (world.directory.state.cursor().era, world.directory.page(lab));
             let has_left = page == Err(DirectoryError::Left);
             let page = page.unwrap_or_default();
-            Ok((era, page.withdrawn.len() as u32, page.retired.len() as u32, has_left))
+            let bars = Some(world.directory.state.bar_count(spectra::LabId(lab as u32)));
+            Ok((era, page.withdrawn.len() as u32, page.retired.len() as u32, has_left, bars))
         };
         self.call_directory(host, serve, move |world, news| {
-            let Ok((era, withdrawn, retired, has_left)) = news else {
+            let Ok((era, withdrawn, retired, has_left, bars)) = news else {
                 return world.check_in(id, seen, due);
             };
             world.check_in(id, era, world.now + ms(15_000));
-            world.send(id, Event::CheckedIn { era, withdrawn, retired, has_left });
+            world.send(id, Event::CheckedIn { era, withdrawn, retired, has_left, bars });
         });
     }
 }
