@@ -52,4 +52,4 @@ No library that DIA-NN itself wrote was at hand. The Parquet files were written 
 
 ## What is left
 
-A converted deposit that today's command refuses outright, or that was itself a replacement, is restored only by the command that made it ([J16](bugs/J4-readers-of-two-releases-disagree.md)).
+A converted deposit that today's command refuses outright, or that was itself a replacement, was restored only by the command that made it, until [J16 was fixed](bugs/J4-readers-of-two-releases-disagree.md).

@@ -12,7 +12,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
-| K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | W131 | [A few schedules with replacements do not end at rest](W131-rare-schedules-do-not-recover.md) |
@@ -42,7 +41,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-| J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 
 ## Shown to have no fix
 
@@ -668,6 +666,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | J1, J2, J12 | [Decoys and targets were confused](J1-decoys-and-targets-are-confused.md) |
 | J18 | [A rev gene of GenBank is taken for a decoy](J18-genbank-rev-gene-is-taken-for-a-decoy.md) |
 | J3, J7, J11, J14, R25 | [An SDRF gave a wrong context](J3-sdrf-gives-a-wrong-context.md) |
+| K11 | [A run of 0.2.0 no longer restores its number from its files](K11-old-run-is-not-restored-from-its-files.md) |
+| J4, J16 | [The readers of two releases disagree under one revision](J4-readers-of-two-releases-disagree.md) |
 | J5, J6 | [A lost deposit of 0.3.0 was not restored from its file](J5-deposit-of-030-is-not-restored.md) |
 | J8, J9, J10 | [New checks refused sound files](J8-sound-files-are-refused.md) |
 | J13, J15 | [A curator's token, and XML without a line break, still passed](J13-token-and-joined-xml-still-pass.md) |

@@ -8,7 +8,7 @@ use spectra::Revision;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Readers {
     /// They kept some decoys, lost some modifications and trusted a damaged database. Their rules
-    /// for tables of matches are not kept.
+    /// for tables of matches are kept only in part.
     Of030,
     /// They kept a library's precursors, and passed over its q-values.
     Of040,

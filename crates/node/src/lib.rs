@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use lab::machine::successor;
 pub use lab::order_adoption;
 
 use crate::config::{NodeConfig, RoleConfig};

@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use api::{Answer, Replace};
 use serde_json::json;
 
-use crate::depositor::{LabChoice, Selection, blames_the_file, describe, question};
+use crate::depositor::{LabChoice, Selection, blames_the_file, describe, is_of_disk, question};
 
 const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 
@@ -79,9 +79,15 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
-        let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
+        let tried = arguments.selection.try_to_convert(file, arguments.identifications.as_deref());
         let sending = async {
-            let mut prepared = prepared?;
+            let (mut prepared, converted) = tried?;
+            match converted {
+                Err(refusal) if replace.is_none() && !is_of_disk(&refusal) => {
+                    return prepared.restore_as_earlier(&lab, refusal).await;
+                }
+                converted => converted?,
+            }
             if replace.is_some() {
                 prepared.seen = with_deposits_so_far(seen.clone(), &lab).await?;
             }

@@ -7,30 +7,28 @@ use std::io::{self, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use api::{Answer, DepositReceipt};
-use client::{Lab, Upload};
-use formats::{DEFAULT_MAX_Q, Identifications, LibraryItem, Readers, Summary, TableRules, open};
+use formats::{DEFAULT_MAX_Q, Identifications, LibraryItem, Summary, TableRules, open};
 
-use super::rewritten::{Rewritten, with_left_out};
-use super::{Prepared, is_of_disk, question};
+use super::rewritten::Rewritten;
 
 pub struct Conversion {
     pub spectra: Input,
     pub table: Option<Input>,
     /// A library goes only by their cut and their rules for peptides.
     pub rules: TableRules,
+    pub drops_usis: bool,
+    /// The digest of the files and choices, as 0.4.0 and 0.3.0 made it. They cut no library.
+    pub earlier_sources: blake3::Hash,
 }
 
 impl Conversion {
     /// Returns the places in its file of a run's spectra that are written.
     pub(super) fn write(
         &self,
-        readers: Readers,
+        rules: TableRules,
         name: &str,
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<HashSet<u32>> {
-        let mut rules = self.rules.clone();
-        rules.peptides.readers = readers;
         match &self.table {
             Some(table) => self.write_run(rules, name, table, out),
             None => self.write_library(rules, name, out).map(|()| HashSet::new()),
@@ -180,48 +178,5 @@ impl Input {
 
     pub fn rewound(&self) -> io::Result<&File> {
         (&self.file).rewind().map(|()| &self.file)
-    }
-}
-
-impl Prepared {
-    /// If the `refusal` says that the lab knows these very sources with other entries, sends what
-    /// earlier releases made of them. That carries no answer, so it can only confirm or restore
-    /// that deposit.
-    pub(super) async fn send_as_earlier(
-        &self,
-        lab: &Lab,
-        refusal: &anyhow::Error,
-    ) -> anyhow::Result<Option<DepositReceipt>> {
-        let is_known = question(refusal).is_some_and(|asked| {
-            asked.must_replace
-                && asked.same.iter().any(|it| Some(&it.digest) == self.sources.as_ref())
-        });
-        let Some(conversion) = self.conversion.as_ref().filter(|_| is_known) else {
-            return Ok(None);
-        };
-        for readers in Readers::EARLIER {
-            let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
-            let mut rewritten = Rewritten::to(&file, true);
-            match conversion.write(readers, &self.name, &mut rewritten) {
-                Err(error) if is_of_disk(&error) => return Err(error),
-                Err(_) => continue,
-                Ok(_) => {}
-            }
-            let (left_out, _) = rewritten.finish()?;
-            file.rewind()?;
-            let no_answer = Answer::default();
-            let upload = Upload { revision: readers.revision(), ..self.upload(&file, &no_answer) };
-            match lab.deposit(upload).await.map_err(anyhow::Error::from) {
-                Ok(saved) => {
-                    let mut saved = with_left_out(saved, left_out);
-                    saved.warnings.retain(|it| it != DepositReceipt::KEEPS_EARLIER_ENTRIES);
-                    saved.warnings.push(DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned());
-                    return Ok(Some(saved));
-                }
-                Err(error) if question(&error).is_some() => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(None)
     }
 }

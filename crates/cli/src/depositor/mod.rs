@@ -4,26 +4,25 @@ mod context_flags;
 mod conversion;
 mod outcome;
 mod prepared;
+mod restoring;
 mod rewritten;
 mod sources;
 mod table_flags;
 
-use std::io::{self, Seek};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use api::ContextFields;
 use client::Lab;
 use client::report::printable;
-use formats::{DEFAULT_MAX_Q, Format, PeptideRules, Readers, TableRules, open};
+use formats::{DEFAULT_MAX_Q, Format, PeptideRules, TableRules, open};
 use tokio::runtime::Runtime;
 
 pub use self::context_flags::{ContextFlags, ContextSource};
 use self::conversion::{Conversion, Input, cuts_otherwise};
 pub use self::outcome::{blames_the_file, describe, is_of_disk, question};
 pub use self::prepared::Prepared;
-use self::rewritten::Rewritten;
 use self::sources::Spelt;
 use self::table_flags::TableFlags;
 use crate::connection::Connection;
@@ -123,6 +122,17 @@ impl Selection {
 
     /// `path` is a library, or a run if there are `identifications`.
     pub fn prepare(&self, path: &Path, identifications: Option<&Path>) -> anyhow::Result<Prepared> {
+        let (prepared, converted) = self.try_to_convert(path, identifications)?;
+        converted.map(|()| prepared)
+    }
+
+    /// If the conversion has failed, the files can [only restore](Prepared::restore_as_earlier) a
+    /// lost deposit.
+    pub fn try_to_convert(
+        &self,
+        path: &Path,
+        identifications: Option<&Path>,
+    ) -> anyhow::Result<(Prepared, anyhow::Result<()>)> {
         let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
         let name = name.to_string_lossy().into_owned();
         // A vendor's file has gigabytes, and need not be sent to be refused. A pipe is read only once.
@@ -158,29 +168,39 @@ impl Selection {
             !fixed_modification.is_empty() || preset.is_some() || self.no_usi || has_own_cut;
         let is_parquet =
             Format::of(spectra.rewound()?, &name).is_ok_and(|it| it == Format::Parquet);
+        let mut prepared = Prepared {
+            file: spectra.rewound()?.try_clone()?,
+            name,
+            skip_invalid: self.skip_invalid,
+            sources: None,
+            converted_from: None,
+            conversion: None,
+            marks: Vec::new(),
+            only_new: false,
+            seen: None,
+            left_out: None,
+            account: Vec::new(),
+            context,
+            not_inherited,
+        };
         if identifications.is_none() && !changes_entries && !is_parquet {
-            spectra.rewound()?;
-            let (file, skip_invalid) = (spectra.file, self.skip_invalid);
-            let (left_out, account) = (None, Vec::new());
-            return Ok(Prepared {
-                file,
-                name,
-                skip_invalid,
-                sources: None,
-                converted_from: None,
-                conversion: None,
-                marks: Vec::new(),
-                only_new: false,
-                seen: None,
-                left_out,
-                account,
-                context,
-                not_inherited,
-            });
+            return Ok((prepared, Ok(())));
         }
         let table = identifications.map(Input::open).transpose()?;
-        let conversion = Conversion { spectra, table, rules: self.table_rules()? };
-        Ok(Prepared { context, not_inherited, ..self.rewrite(conversion, &name, has_own_cut)? })
+        let inputs = [&spectra].into_iter().chain(&table).map(Input::rewound);
+        let inputs = inputs
+            .map(|it| sources::digest_of_file(it?))
+            .collect::<io::Result<Vec<_>>>()
+            .with_context(|| format!("cannot read {} or its identifications", prepared.name))?;
+        prepared.sources = Some(sources::digest(&inputs, &self.choices(has_own_cut)?).to_string());
+        prepared.converted_from = Some(inputs[0].to_string());
+        let earlier_sources =
+            sources::digest(&inputs, &self.choices(has_own_cut && table.is_some())?);
+        let (rules, drops_usis) = (self.table_rules()?, self.no_usi);
+        let conversion = Conversion { spectra, table, rules, drops_usis, earlier_sources };
+        let converted = prepared.rewrite(&conversion);
+        prepared.conversion = Some(conversion);
+        Ok((prepared, converted))
     }
 
     /// The flags that say which of the files' data is deposited, and so count among its sources.
@@ -193,44 +213,5 @@ impl Selection {
         let run = self.table.run.iter().map(|run| format!("run={run}"));
         let no_usi = self.no_usi.then(|| "no-usi".to_owned());
         Ok(max_q.into_iter().chain(fixed).chain(run).chain(no_usi).collect())
-    }
-
-    /// Converts the files into the MGF that the lab gets in their place.
-    fn rewrite(
-        &self,
-        conversion: Conversion,
-        name: &str,
-        has_own_cut: bool,
-    ) -> anyhow::Result<Prepared> {
-        let Conversion { spectra, table, .. } = &conversion;
-        let inputs = [spectra].into_iter().chain(table).map(Input::rewound);
-        let inputs = inputs
-            .map(|it| sources::digest_of_file(it?))
-            .collect::<io::Result<Vec<_>>>()
-            .with_context(|| format!("cannot read {name} or its identifications"))?;
-        let sources = sources::digest(&inputs, &self.choices(has_own_cut)?);
-        // The file has no name, so that no copy of the spectra outlasts this process.
-        let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
-        let mut rewritten =
-            Rewritten { drops_usis: self.no_usi, ..Rewritten::to(&file, self.skip_invalid) };
-        let identified = conversion.write(Readers::Current, name, &mut rewritten)?;
-        let (left_out, account) = rewritten.finish()?;
-        file.rewind()?;
-        let marks = sources::hashes_of_whole_run(spectra.rewound()?, name, &identified)?;
-        Ok(Prepared {
-            file,
-            name: name.to_owned(),
-            skip_invalid: false,
-            sources: Some(sources.to_string()),
-            converted_from: Some(inputs[0].to_string()),
-            conversion: Some(conversion),
-            marks,
-            only_new: false,
-            seen: None,
-            left_out: Some(left_out),
-            account,
-            context: ContextFields::new(),
-            not_inherited: None,
-        })
     }
 }

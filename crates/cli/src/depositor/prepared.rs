@@ -9,7 +9,8 @@ use client::{Lab, Upload};
 use formats::Readers;
 
 use super::conversion::Conversion;
-use super::rewritten::with_left_out;
+use super::rewritten::{Rewritten, with_left_out};
+use super::{question, sources};
 use crate::output::say;
 
 /// A deposit that is ready to be sent.
@@ -38,6 +39,22 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    /// Converts the files into the MGF that the lab gets in their place.
+    pub(super) fn rewrite(&mut self, conversion: &Conversion) -> anyhow::Result<()> {
+        let Conversion { spectra, rules, drops_usis, .. } = conversion;
+        // The file has no name, so that no copy of the spectra outlasts this process.
+        self.file = tempfile::tempfile().context("cannot make a temporary file")?;
+        let skip_invalid = std::mem::take(&mut self.skip_invalid);
+        let mut rewritten =
+            Rewritten { drops_usis: *drops_usis, ..Rewritten::to(&self.file, skip_invalid) };
+        let identified = conversion.write(rules.clone(), &self.name, &mut rewritten)?;
+        let (left_out, account) = rewritten.finish()?;
+        (self.left_out, self.account) = (Some(left_out), account);
+        self.file.rewind()?;
+        self.marks = sources::hashes_of_whole_run(spectra.rewound()?, &self.name, &identified)?;
+        Ok(())
+    }
+
     /// In hexadecimal, as the lab lists a new deposit of it. A receipt may name another.
     pub fn digest(&self) -> anyhow::Result<String> {
         if let Some(sources) = &self.sources {
@@ -49,7 +66,7 @@ impl Prepared {
         Ok(hasher.finalize().to_string())
     }
 
-    /// If it fails with a [`question`](super::question), it can be sent again with the answer.
+    /// If it fails with a [`question`], it can be sent again with the answer.
     pub async fn send(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
         let mut saved = self.get_receipt(lab, answer).await?;
         // A deposit that was there before keeps its context.
@@ -66,12 +83,13 @@ impl Prepared {
 
     async fn get_receipt(&self, lab: &Lab, answer: &Answer) -> anyhow::Result<DepositReceipt> {
         self.account.iter().for_each(say);
-        let saved = match lab.deposit(self.upload(&self.file, answer)).await {
+        let sent = lab.deposit(self.upload(&self.file, answer)).await;
+        let saved = match sent.map_err(anyhow::Error::from) {
             Ok(saved) => saved,
-            Err(error) => {
-                let error = error.into();
-                return self.send_as_earlier(lab, &error).await?.ok_or(error);
+            Err(error) if question(&error).is_some() && answer.replace.is_none() => {
+                return self.restore_as_earlier(lab, error).await;
             }
+            Err(error) => return Err(error),
         };
         Ok(match self.left_out.clone() {
             Some(left_out) => with_left_out(saved, left_out),

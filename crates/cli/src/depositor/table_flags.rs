@@ -38,6 +38,7 @@ impl TableFlags {
             protein_separator: self.protein_separator,
             run: self.run.clone(),
             skips_ions: self.skip_ion_check,
+            keeps_precursors: false,
             peptides,
         }
     }

@@ -128,6 +128,15 @@ async fn a_digest_that_was_taken_from_the_log_outlasts_the_disk() {
     is_not_restored(&curator, &misread).await;
 }
 
+/// Adds a record to the ledger, as 0.2.0 or an earlier release wrote it.
+fn record_without_file(data: &Path, number: u32, revision: Revision, bytes: &[u8], count: u32) {
+    let word = if revision == Revision::SECOND { " corrected" } else { "" };
+    let text = format!("deposit {number} {} {count}{word}", blake3::hash(bytes));
+    let line = format!("{text} {}\n", &blake3::hash(text.as_bytes()).to_hex()[..8]);
+    let ledger = std::fs::read_to_string(data.join("ledger")).unwrap_or_default();
+    std::fs::write(data.join("ledger"), ledger + &line).unwrap();
+}
+
 /// The disk was lost before the upgrade, so only the records are left.
 #[tokio::test]
 async fn without_a_digest_only_a_file_that_is_known_to_be_read_alike_restores_its_deposit() {
@@ -140,13 +149,9 @@ async fn without_a_digest_only_a_file_that_is_known_to_be_read_alike_restores_it
         (Revision::SECOND, isomer_file("longer"), 2, false),
     ];
     lab.reboot(LAB, |data| {
-        let lines = all.iter().zip(1..).map(|((revision, bytes, count, _), number)| {
-            let word = if *revision == Revision::SECOND { " corrected" } else { "" };
-            let text = format!("deposit {number} {} {count}{word}", blake3::hash(bytes));
-            format!("{text} {}\n", &blake3::hash(text.as_bytes()).to_hex()[..8])
-        });
-        let ledger = std::fs::read_to_string(data.join("ledger")).unwrap_or_default();
-        std::fs::write(data.join("ledger"), ledger + &String::from_iter(lines)).unwrap();
+        for ((revision, bytes, count, _), number) in all.iter().zip(1..) {
+            record_without_file(data, number, *revision, bytes, *count);
+        }
     });
     assert_eq!(curator.to_restore().await, [1, 2, 3, 4]);
     for (_, bytes, _, is_restored) in all {
@@ -266,4 +271,19 @@ async fn a_deposit_in_which_0_3_0_kept_a_decoy_is_restored_as_it_was_and_never_d
     }
     let receipt = curator.save("replace=known", file).await;
     assert_eq!((receipt.deposit, receipt.replaced, receipt.spectra), (2, Some(1), 1));
+}
+
+#[tokio::test]
+async fn other_bytes_do_not_restore_a_deposit_that_has_no_digest_of_its_entries() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    let file =
+        |peak| format!("BEGIN IONS\nPEPMASS=235.634\nCHARGE=2+\nSEQ=PEPK\n{peak} 5\nEND IONS\n");
+    let (old, other) = (file(200.1).into_bytes(), file(300.1).into_bytes());
+    lab.reboot(LAB, |data| record_without_file(data, 1, Revision::SECOND, &old, 1));
+    assert_eq!(curator.to_restore().await, [1]);
+
+    let claim = format!("name=old&revision=3&sources={}", blake3::hash(&old));
+    assert_eq!(curator.post(&claim, other).await.unwrap().status, 409);
+    assert_eq!(curator.save(&claim, old).await.deposit, 1);
 }

@@ -637,3 +637,36 @@ async fn what_0_4_0_read_otherwise_is_restored_under_its_number_and_can_be_repla
     says(&receipt, "1 entries got their peptide's m/z");
     says(&deposit(files[1], " --replace").await, "as deposit 4, with 1 spectra");
 }
+
+#[tokio::test]
+async fn refused_files_of_a_lost_deposit_that_no_kept_rules_give_name_the_steps() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, folder) = (lab.curator(LAB), tempfile::tempdir().unwrap());
+    let run = "BEGIN IONS\nSCANS=1\nPEPMASS=235.634\nCHARGE=2+\n300 5\nEND IONS\n";
+    let mut sources = blake3::Hasher::new_derive_key("spectramesh sources 1");
+    for (name, text) in [("run.mgf", run), ("run.tsv", "scan\tpeptide\n1\tPEPK\n2\tPEPR\n")] {
+        fs::write(folder.path().join(name), text).unwrap();
+        sources.update(blake3::hash(text.as_bytes()).as_bytes());
+    }
+    let (sources, converted) = (sources.finalize(), run.replace("SCANS=1", "SEQ=EPPK"));
+    curator
+        .save(&format!("name=run.mgf&revision=3&sources={sources}"), converted.into_bytes())
+        .await;
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1]);
+
+    let deposit = async |flags: &str| {
+        let files = "run.mgf --identifications run.tsv --prefiltered --skip-ion-check";
+        let mut command = curator.command(&format!("deposit {files}{flags}"));
+        let output = command.current_dir(&folder).output().await.unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let (refusal, step) =
+        (deposit("").await, format!(" --replace=1 --digest {:.12}", sources.to_hex()));
+    for words in ["the release that deposited it", &step, "--skip-invalid"] {
+        says(&refusal, words);
+    }
+    assert_eq!(curator.to_restore().await, [1]);
+    says(&deposit(&format!("{step} --skip-invalid")).await, "it replaces deposit 1");
+    assert!(curator.to_restore().await.is_empty());
+}

@@ -86,6 +86,9 @@ pub(super) fn check(row: &Match, record: &Record, rules: &TableRules) -> Checked
         (Err(Fault::Mass { .. }), ..) => checked.is_inexact = true,
         _ => {}
     }
+    if let Ok((_, mz)) = &mut checked.outcome {
+        *mz = record.precursor_mz.filter(|_| rules.keeps_precursors).unwrap_or(*mz);
+    }
     checked
 }
 

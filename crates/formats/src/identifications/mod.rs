@@ -87,6 +87,8 @@ pub struct TableRules {
     pub run: Option<String>,
     /// For spectra that have few b and y ions.
     pub skips_ions: bool,
+    /// An entry has the instrument's precursor, as in 0.2.0. This is only for restoring a deposit.
+    pub keeps_precursors: bool,
     pub peptides: PeptideRules,
 }
 

@@ -38,7 +38,7 @@ fn ask_about_copies(
         Question { same: live_names, withdrawn, possible: possible_names, must_replace: false };
     if same.is_empty() {
         // It offers no number, since one that is copied blindly would withdraw another run.
-        let words = format!(
+        let mut words = format!(
             "the lab cannot tell whether these files were deposited before, so nothing was \
              deposited. They may be {}. If they are not, add --new, or --waive never to be asked \
              about those again. If they are such a deposit, make sure of its number in `spectramesh \
@@ -46,6 +46,10 @@ fn ask_about_copies(
              --digest DIGEST unless it was withdrawn",
             list(possible)
         );
+        if possible.iter().any(|it| it.standing == Standing::Lost) {
+            words += ". To restore a lost deposit under its number, repeat its command with the \
+                      release that deposited it";
+        }
         return DepositError::Asks(words, question);
     }
 

@@ -198,12 +198,18 @@ fn held(
 }
 
 /// Whether a lost deposit had the very entries that were surveyed.
-fn is_proved_same(disk: &Storage, record: &RecordedDeposit, survey: &Survey) -> bool {
+fn is_proved_same(
+    disk: &Storage,
+    record: &RecordedDeposit,
+    request: &DepositRequest,
+    survey: &Survey,
+) -> bool {
     let provenance = record.reading.provenance;
     match provenance.entries.or_else(|| disk.names.noted_entries(record)) {
         Some(entries) => entries == survey.entries,
         None => {
-            survey.read_alike_since <= provenance.revision
+            request.upload.bytes == record.digest
+                && survey.read_alike_since <= provenance.revision
                 && survey.spectra == record.reading.spectra()
         }
     }
@@ -217,12 +223,12 @@ fn readers_of(
     request: &DepositRequest,
     today: Option<&Survey>,
 ) -> Result<Option<(Readers, ShortDigest)>, DepositError> {
-    if let Some(survey) = today.filter(|it| is_proved_same(disk, record, it)) {
+    if let Some(survey) = today.filter(|it| is_proved_same(disk, record, request, it)) {
         return Ok(Some((Readers::Current, survey.entries)));
     }
     for readers in Readers::EARLIER {
         match parse::survey_as(readers, request, |_| ()) {
-            Ok(survey) if is_proved_same(disk, record, &survey) => {
+            Ok(survey) if is_proved_same(disk, record, request, &survey) => {
                 return Ok(Some((readers, survey.entries)));
             }
             Ok(_) | Err(DepositError::Unreadable(_)) => {}

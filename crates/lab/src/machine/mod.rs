@@ -82,6 +82,7 @@ use search::{Decisions, Lease, PolicyVersion};
 use spectra::{Provenance, ShortDigest};
 
 pub use self::agreements::Agreement;
+pub use self::chains::successor;
 pub use self::contexts::{ListedContext, VersionedContext};
 use self::directory_reconciler::DirectoryReconciler;
 pub use self::dispute::name_of_side;

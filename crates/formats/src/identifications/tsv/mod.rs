@@ -65,7 +65,7 @@ pub(super) fn read(
     };
     let columns = find(&sheet.header)?;
     sheet.allow_stray_quotes();
-    sheet.may_overflow = true;
+    (sheet.readers, sheet.may_overflow) = (rules.peptides.readers, true);
     if rules.columns.iter().any(|it| it.leaves_out(Role::RowNames)) {
         sheet.deny_row_names();
     }
