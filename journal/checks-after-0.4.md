@@ -15,6 +15,4 @@ The hashes and the single request added about 830, handovers and the small fixes
 
 ## Seen, and not yet filed
 
-- If the file of a recorded but unpublished replacement is lost, the intact old deposit is erased all the same. So it is if the administrator retires such a replacement.
-- The simulation still excuses an answer with neither reading after a lost disk together with a restore.
 - The first command that compares scans at a lab of 50 million would wait about 100 s, by extrapolation. After a withdrawal, a lab of 2 million took 128 small files a second, where 0.4.0 took 192. Both are from a debug build on busy cores.

@@ -72,6 +72,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W225 | [A withdrawal is refused although it has taken effect](W225-refused-withdrawal-has-taken-effect.md) |
 | W220 | [A lab replaces while its node of 0.4.0 is down](W220-replacement-passes-a-stopped-node.md) |
 | W130 | [An earlier upload is erased although its record is on its way](W130-discarded-upload-has-a-record.md) |
+| W240 | [A replacement that was lost or retired erased the deposit that it was to replace](W240-lost-replacement-erases-the-old-deposit.md) |
+| W241 | [A run had no reading after a restore, and nobody was told](W241-withdrawal-outlasts-its-replacement.md) |
 | W290 | [`lab settle --adopt --accept-loss` accepted the loss even if the adoption was refused](W290-refused-adoption-accepts-the-loss.md) |
 | W291 | [`lab settle --adopt` doubled live scans unasked](W291-adoption-doubles-live-scans.md) |
 | W292 | [A node that lost `peers.json` forgot a peer that was dropped](W292-lost-list-forgets-a-dropped-peer.md) |

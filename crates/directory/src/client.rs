@@ -25,7 +25,7 @@ use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{LabChange, MAX_NAMES_AT_ONCE, RecordBasis};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, NewDeposit, News,
-    NodeStatus, Reading, ReplicaStatus, Replicas, Restoration, Revocation, SealedName,
+    NodeStatus, Publication, Reading, ReplicaStatus, Replicas, Restoration, Revocation, SealedName,
     SealedRevocation,
 };
 use net::rpc::Client;
@@ -120,16 +120,17 @@ impl DirectoryClient {
     pub async fn restore(
         &self,
         mut lost: Restoration,
-        published: u32,
+        published: impl Into<Publication>,
     ) -> Result<(), DirectoryError> {
+        let published = published.into();
         loop {
             let part = lost.take_part();
             if !lost.has_records() {
-                return self.change_lab(LabChange::Restore(part, published)).await.map(drop);
+                return self.change_lab(published.with(part)).await.map(drop);
             }
             // Or another node could have this part dropped, and the next would follow other records.
-            let so_far = published.min(lost.first.saturating_sub(1));
-            self.change_lab(LabChange::Restore(part, so_far)).await?;
+            let count = published.count.min(lost.first.saturating_sub(1));
+            self.change_lab(Publication { count, ..published.clone() }.with(part)).await?;
         }
     }
 

@@ -64,7 +64,7 @@ pub use records::*;
 pub use registering::register_forever;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use replicas::{OwnAddresses, Replicas};
-pub use restoration::{MAX_DEPOSITS_AT_ONCE, Restoration};
+pub use restoration::{MAX_DEPOSITS_AT_ONCE, Publication, Restoration};
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
 pub use sealed_context::{ContextVersion, MAX_SEALED_CONTEXT};
 pub use seen_histories::{SeenHistories, Withheld};

@@ -23,6 +23,20 @@ pub struct Restoration {
     pub confirms: bool,
 }
 
+/// Up to which number a restoration publishes. Logs hold this type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    pub count: u32,
+    /// The replacements for whose sake it withdraws deposits. It fails if one of them is retired.
+    pub heirs: Vec<u32>,
+}
+
+impl From<u32> for Publication {
+    fn from(count: u32) -> Publication {
+        Publication { count, heirs: Vec::new() }
+    }
+}
+
 impl Restoration {
     pub fn push(&mut self, mut deposit: NewDeposit) {
         self.bins.union_with(&std::mem::take(&mut deposit.bins));

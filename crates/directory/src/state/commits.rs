@@ -92,6 +92,12 @@ impl State {
         });
     }
 
+    /// The administrator may retire a replacement while the step that publishes it is on its way.
+    pub(super) fn refuse_retired(&self, id: LabId, heirs: &[u32]) -> Result<(), DirectoryError> {
+        let is_any_retired = heirs.iter().any(|it| self.labs[&id].retired_set.contains(it));
+        if is_any_retired { Err(DirectoryError::Outdated) } else { Ok(()) }
+    }
+
     /// The replacement of a searched deposit that is not among the first `count`, or published.
     fn unpublished_successor(&self, id: LabId, number: u32, count: u32) -> Option<u32> {
         let lab = self.labs.get(&id).filter(|lab| !lab.retired_set.contains(&number))?;
@@ -128,7 +134,7 @@ impl State {
             successor.is_none(),
             format_args!(
                 "deposit {new} is replacing deposit {number}, so nothing was retired; to stop the \
-                 hits of that run, retire deposit {new}"
+                 hits of that run, retire deposit {new} first, and then this one"
             ),
         )
     }
@@ -210,6 +216,17 @@ mod tests {
         change(state, LabChange::Bar(vec![closing_of(&first)])).unwrap();
         assert_eq!(commit(state, 0, Some(1), file(2, Some(first))), Err(DirectoryError::CalledOff));
         assert_eq!(commit(state, 0, Some(1), file(2, Some(second))), Ok(2));
+    }
+
+    #[test]
+    fn a_retired_replacement_takes_nothing_over() {
+        let state = &mut at_level(Level::THIRD);
+        commit(state, 0, Some(1), file(2, Some(replacement_link(&[1; 32], 0)))).unwrap();
+        retire(state, 2).unwrap();
+        let replaced = Restoration { withdrawn: vec![1], ..Default::default() };
+        let step = crate::Publication { count: 2, heirs: vec![2] }.with(replaced);
+        assert_eq!(change(state, step), Err(DirectoryError::Outdated));
+        assert_eq!(state.ledger(LAB, 0).unwrap().retired, [2]);
     }
 
     #[test]

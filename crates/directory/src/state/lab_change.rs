@@ -10,8 +10,8 @@ use super::rules::require;
 use super::{CommitCondition, MAX_BARS_AT_ONCE, Outcome, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
-    DirectoryError, Era, MAX_SEALED_CONTEXT, MAX_SEALED_NAME, NewDeposit, RecordedDeposit,
-    Restoration, Revocation, SealedName, Settlement,
+    DirectoryError, Era, MAX_SEALED_CONTEXT, MAX_SEALED_NAME, NewDeposit, Publication,
+    RecordedDeposit, Restoration, Revocation, SealedName, Settlement,
 };
 
 /// With room to spare in a member's largest request.
@@ -66,6 +66,18 @@ pub enum LabChange {
     Bar(Vec<[u8; 32]>),
     /// As `RecordSince`, if the condition holds. Since level 17.
     Commit(RecordBasis, CommitCondition, NewDeposit),
+    /// As `Restore`, unless one of the heirs is retired. Since level 17.
+    TakeOver(Restoration, Publication),
+}
+
+impl Publication {
+    /// The change that makes it after this restoration.
+    pub fn with(self, restoration: Restoration) -> LabChange {
+        match self.heirs.is_empty() {
+            true => LabChange::Restore(restoration, self.count),
+            false => LabChange::TakeOver(restoration, self),
+        }
+    }
 }
 
 impl LabChange {
@@ -85,7 +97,11 @@ impl LabChange {
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
             | LabChange::Commit(.., deposit) => check(deposit),
-            LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }, _) => {
+            LabChange::TakeOver(_, it) if it.heirs.len() > MAX_RETIREMENTS_AT_ONCE => {
+                require(false, "too many replacements in one call")
+            }
+            LabChange::Restore(restoration, _) | LabChange::TakeOver(restoration, _) => {
+                let Restoration { deposits, retired, withdrawn, .. } = restoration;
                 let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
                     && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
                 require(fits, "too many records in one call")?;
@@ -119,12 +135,15 @@ impl LabChange {
                 let context = deposit.name.0.len() - deposit.name.parts().0.len();
                 deposit.bins.size_in_use() + context
             }
-            LabChange::Restore(restoration, _) | LabChange::RestoreAndPublish(restoration) => {
+            LabChange::Restore(restoration, _)
+            | LabChange::TakeOver(restoration, _)
+            | LabChange::RestoreAndPublish(restoration) => {
                 let Restoration { deposits, bins, retired, withdrawn, .. } = restoration;
                 let each = |deposit: &NewDeposit| {
                     size_of::<NewDeposit>() + deposit.name.0.len() + deposit.bins.serialized_size()
                 };
-                let numbers = (retired.len() + withdrawn.len()) * LONGEST_NUMBER_BYTES;
+                let heirs = if let LabChange::TakeOver(_, it) = self { it.heirs.len() } else { 0 };
+                let numbers = (retired.len() + withdrawn.len() + heirs) * LONGEST_NUMBER_BYTES;
                 bins.size_in_use() + deposits.iter().map(each).sum::<usize>() + numbers
             }
             LabChange::Name(names) => {
@@ -152,6 +171,7 @@ impl LabChange {
                 vec![(&deposit.digest, &mut deposit.name)]
             }
             LabChange::Restore(Restoration { deposits, .. }, _)
+            | LabChange::TakeOver(Restoration { deposits, .. }, _)
             | LabChange::RestoreAndPublish(Restoration { deposits, .. }) => {
                 deposits.iter_mut().map(|deposit| (&deposit.digest, &mut deposit.name)).collect()
             }
@@ -196,6 +216,10 @@ impl State {
             }
             LabChange::Publish(count) => self.publish(id, count)?,
             LabChange::Restore(restoration, count) => self.restore(id, restoration, Some(count))?,
+            LabChange::TakeOver(restoration, Publication { count, heirs }) => {
+                self.refuse_retired(id, &heirs)?;
+                self.restore(id, restoration, Some(count))?
+            }
             LabChange::RecordAndPublish(deposit) => return self.record_deposit(id, deposit, true),
             LabChange::RestoreAndPublish(restoration) => self.restore(id, restoration, None)?,
             LabChange::Name(_) => {

@@ -11,9 +11,9 @@ impl Command {
     fn level(&self) -> u16 {
         match self {
             Command::ForLab { change: LabChange::Bar(_), .. } => Level::SECOND,
-            Command::ForLab { change: LabChange::Commit(..), .. }
+            Command::ForLab { change: LabChange::Commit(..) | LabChange::TakeOver(..), .. }
             | Command::ChangeRecords {
-                change: RecordsChange::ByLab(_, LabChange::Commit(..)),
+                change: RecordsChange::ByLab(_, LabChange::Commit(..) | LabChange::TakeOver(..)),
                 ..
             } => Level::THIRD,
             Command::RevokeAgain(all) => {

@@ -138,7 +138,9 @@ impl State {
                     first_unchecked = deposits.volumes_up_to(checked);
                 }
                 // It continues the lab's ledger, in which no digest comes twice.
-                LabChange::Restore(lost, _) | LabChange::RestoreAndPublish(lost) => {
+                LabChange::Restore(lost, _)
+                | LabChange::TakeOver(lost, _)
+                | LabChange::RestoreAndPublish(lost) => {
                     numbers.extend((lost.first..=u32::MAX).take(lost.deposits.len()));
                     numbers.extend(lost.retired.iter().chain(&lost.withdrawn));
                     digests.extend(lost.deposits.iter().map(|deposit| deposit.digest));

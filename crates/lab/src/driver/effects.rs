@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use directory::{DirectoryClient, DirectoryError, Losses, Reading, Restoration};
+use directory::{DirectoryClient, DirectoryError, Losses, Publication, Reading, Restoration};
 use library::{Digest, Error, Library};
 use spectra::LabId;
 
@@ -126,12 +126,12 @@ impl Effects {
                 let losses = directory.report_own_losses(*lab, era, &lost).await;
                 Event::LossesRecorded(losses.map(|losses| progress.tell(Event::Losses(losses))))
             }
-            Action::Publish(era, count, withdrawn) if withdrawn.is_empty() => {
+            Action::Publish(era, Publication { count, .. }, withdrawn) if withdrawn.is_empty() => {
                 Event::Published(directory.in_era(era).publish(count).await)
             }
-            Action::Publish(era, count, withdrawn) => {
+            Action::Publish(era, publication, withdrawn) => {
                 let replaced = Restoration { withdrawn, ..Restoration::default() };
-                Event::Published(directory.in_era(era).restore(replaced, count).await)
+                Event::Published(directory.in_era(era).restore(replaced, publication).await)
             }
             Action::Compare(peer, own) => match compare(peer, own).await {
                 Err(LinkError::Revoked(_)) => Event::PeerRevoked(peer),

@@ -16,7 +16,7 @@ use super::contexts::versions::copied;
 use super::inventory::Inventory;
 use super::ledger::absent_from;
 use super::links::{close_run, end, links_to_end};
-use super::marks::Mark;
+use super::marks::{Mark, start_of};
 use super::requests::confirmation::Securing;
 use super::services::Services;
 use super::turn::{RETRY, Turn};
@@ -48,6 +48,11 @@ impl ChainUpkeep {
         let chains = services.inventory.chains();
         for number in Vec::from_iter(chains.unfinished(u32::MAX).map(|it| it.number)) {
             stop_or_inherit(number, &mut services.inventory);
+        }
+        let chains = services.inventory.chains();
+        let replaced = chains.unfinished(u32::MAX).filter_map(|it| chains.just_replaced_by(it));
+        for old in Vec::from_iter(replaced) {
+            services.inventory.ledger_mut().mark(Mark::Replaced(start_of(&old)));
         }
         services.inventory.forget_finished_chains();
         if services.reconciler.era().is_some() {

@@ -6,10 +6,12 @@
 //!   and each node has [reported what it has lost](super::loss_reporter).
 //! - Any other node that starts relies only on reads that began after it had seen the lab confirmed.
 
+use directory::DirectoryError;
+
 use super::loss_reporter::Progress;
-use super::lost_contexts;
 use super::services::Services;
 use super::turn::Turn;
+use super::{lost_contexts, lost_replacements};
 
 /// Lets a pass confirm the lab once the directory has the ledger's marks and contexts, and knows
 /// what the nodes have lost.
@@ -23,6 +25,13 @@ pub fn step(services: &mut Services, turn: &mut Turn) {
         has_found_unconfirmed: reconciler.has_found_unconfirmed(),
         has_read_contexts: mirror.has_read(),
     };
+    if reconciler.is_giving_back()
+        && let Some(lost) = lost_replacements::unreported(inventory, &reconciler.losses, era)
+        && !loss_reporter.suspect(lost)
+    {
+        // The directory has more records than the ledger.
+        return reconciler.on_mirror_failed(DirectoryError::Outdated, turn);
+    }
     loss_reporter.step(progress, inventory, turn);
     if progress.is_confirmed {
         mirror.on_confirmed();

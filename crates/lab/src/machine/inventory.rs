@@ -21,6 +21,8 @@ pub struct Inventory {
     chains: ChainIndex,
     /// The files that the log holds whole, for all that is known.
     files: HashSet<Digest>,
+    /// Those that lay there at the start with no published number, and have not been read since.
+    unchecked: HashSet<Digest>,
     index: IndexContents,
     /// See [`super::index_check`]. With each, whether the log has held its file all the while.
     unproven: BTreeMap<Digest, bool>,
@@ -43,7 +45,9 @@ impl Inventory {
         let has_no_number =
             |file: &&Digest| ledger.number_of(file).is_none() && !ledger.is_withdrawn(file);
         files.iter().filter(has_no_number).for_each(|file| unnumbered.add(*file));
+        let is_new = |it: &Digest| ledger.number_of(it).is_none_or(|it| it > ledger.published());
         let mut inventory = Inventory {
+            unchecked: files.iter().copied().filter(is_new).collect(),
             unnumbered,
             uploads: 0,
             unerased: [(); 2].map(|()| ledger.withdrawn().iter().copied().collect()),
@@ -90,6 +94,38 @@ impl Inventory {
 
     pub fn holds(&self, digest: &Digest) -> bool {
         self.files.contains(digest)
+    }
+
+    /// Those on whose account a deposit would be withdrawn.
+    pub fn unchecked_replacements(&self) -> impl Iterator<Item = Digest> {
+        let (chains, ledger) = (self.chains(), &self.ledger);
+        let live = chains.unpublished().filter(move |it| chains.is_live(it)).map(|it| it.digest);
+        let unchecked = live.filter(|it| self.unchecked.contains(it));
+        unchecked.filter(move |&it| {
+            chains.earlier(it).iter().any(|old| !ledger.is_withdrawn(&old.digest))
+        })
+    }
+
+    pub fn note_checked(&mut self, digest: &Digest) {
+        self.unchecked.remove(digest);
+    }
+
+    /// As many of so many deposits as this node has the files to publish.
+    pub fn publishable(&self, count: u32) -> u32 {
+        self.chains().publishable(count, |it| self.holds(it) && !self.unchecked.contains(it))
+    }
+
+    /// The replacement that nothing can be published beyond, since no node has its file.
+    pub fn lost_replacement(&self) -> Option<u32> {
+        let is_lost =
+            |it: &Digest| self.ledger.number_of(it).is_some_and(|n| self.lost.contains(&n));
+        let next = self.chains().publishable(self.ledger.count(), |it| !is_lost(it)) + 1;
+        (next <= self.ledger.count()).then_some(next)
+    }
+
+    /// The deposits that curators see: the published, and those that wait for a curator's help.
+    pub fn listed_count(&self) -> u32 {
+        self.lost_replacement().map_or(self.ledger.published(), |_| self.ledger.count())
     }
 
     /// Whether this file is in the log, and in the index under this number, as it was recorded.
@@ -227,6 +263,7 @@ impl Inventory {
         let is_new = !self.holds(&digest);
         if !is_held {
             self.files.remove(&digest);
+            self.unchecked.remove(&digest);
             self.unproven.entry(digest).and_modify(|has_stayed| *has_stayed = false);
         } else {
             self.files.insert(digest);

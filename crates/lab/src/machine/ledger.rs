@@ -111,6 +111,11 @@ impl Ledger {
         self.needs_rewrite |= is_typed && std::mem::take(&mut self.has_packed);
     }
 
+    /// Whether the mesh has level 17.
+    pub fn is_typed(&self) -> bool {
+        self.is_typed
+    }
+
     /// The facts that the file lacks, and whether they replace it.
     pub fn take_unsaved(&mut self) -> (Vec<Fact>, bool) {
         let (mut facts, replaces) = self.take_typed();
@@ -234,6 +239,13 @@ impl Ledger {
         let before = self.published;
         self.published = before.max(count);
         count > before
+    }
+
+    /// The deposits of a tip were published, if they are these.
+    pub fn note_tip(&mut self, tip: Option<History>) {
+        if let Some(known) = tip.filter(|it| self.history_at(it.deposits) == Some(*it)) {
+            self.note_published(known.deposits);
+        }
     }
 
     /// Takes over a list that has all of this one's, and returns the numbers that are new.

@@ -36,10 +36,10 @@ impl LabMachine {
         if !inventory.unsearchable().all(|(n, file)| inventory.holds(&file) || lost.contains(&n)) {
             return Err(self.report().cannot_catch_up.map_or(Refusal::Refilling, Refusal::Stuck));
         }
-        if lost.last().is_some_and(|&number| number > ledger.published()) {
+        let (count, truncations) = (inventory.listed_count(), ledger.truncations());
+        if lost.last().is_some_and(|&number| number > count) {
             return Err(Refusal::NotReconciled);
         }
-        let (count, truncations) = (ledger.published(), ledger.truncations());
         Ok(Listing { count, lost: lost.clone(), truncations, listed: 0 })
     }
 

@@ -32,6 +32,8 @@ pub struct LossReporter {
     /// What has yet to be found in the ledger, or reported.
     seen: Vec<Sighting>,
     corrections: Vec<(Digest, ContextVersion)>,
+    /// The latest that was [suspected](Self::suspect).
+    suspected: Option<Sighting>,
     is_calling: bool,
     retry_at: Option<Instant>,
 }
@@ -53,6 +55,7 @@ impl LossReporter {
             lacks_ledger: !ledger.has_joined() && (peers == 0 || tip.is_none()),
             seen: tip.into_iter().flat_map(Tip::sightings).collect(),
             corrections: tip.map(|it| it.corrections.clone()).unwrap_or_default(),
+            suspected: None,
             is_calling: false,
             retry_at: None,
         }
@@ -60,6 +63,16 @@ impl LossReporter {
 
     pub fn has_reported(&self) -> bool {
         !self.lacks_ledger && self.seen.is_empty()
+    }
+
+    /// Has it reported too. Says no, once, if that has been done.
+    pub fn suspect(&mut self, lost: Sighting) -> bool {
+        if self.seen.contains(&lost) || self.is_calling {
+            return true;
+        }
+        self.suspected = Some(lost).filter(|_| self.suspected != Some(lost));
+        self.seen.extend(self.suspected);
+        self.suspected.is_some()
     }
 
     /// Whether the ledger expects each context that the tip names.

@@ -30,6 +30,7 @@ mod directory_reconciler;
 mod discarder;
 mod dispute;
 mod eraser;
+mod file_check;
 mod giving_back;
 mod grace;
 mod hints;
@@ -44,6 +45,7 @@ mod listing;
 mod loss_marks;
 mod loss_reporter;
 mod lost_contexts;
+mod lost_replacements;
 mod mark_reads;
 mod marks;
 mod merging;
@@ -145,9 +147,7 @@ impl LabMachine {
         ledger.contexts_mut().held_mut().sign(&boot.author);
         lost_contexts::recall(&mut ledger);
         let published = boot.tip.as_ref().map(|tip| tip.published);
-        if let Some(known) = published.filter(|it| ledger.history_at(it.deposits) == Some(*it)) {
-            ledger.note_published(known.deposits);
-        }
+        ledger.note_tip(published);
         let mut services = Services {
             loss_reporter: LossReporter::new(&ledger, boot.tip.as_ref(), boot.peers),
             inventory: Inventory::new(ledger, boot.files, boot.index),
@@ -319,6 +319,9 @@ impl LabMachine {
             Event::Described(DescribeReason::SetAside, files) => {
                 upkeep.set_aside.on_described(files, turn)
             }
+            Event::Described(DescribeReason::Checking, files) => {
+                upkeep.file_check.on_described(&files, inventory, turn)
+            }
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
             Event::TipSaved(outcome) => services.tip.on_saved(outcome, inventory.ledger_mut()),
@@ -384,6 +387,7 @@ impl LabMachine {
         mirror.step(reconciler.era_of_mirrors(), inventory.ledger(), turn);
         bars.step(reconciler.era_of_mirrors(), inventory.ledger(), turn);
         peers.step(inventory.ledger(), standing, policy, turn);
+        upkeep.file_check.step(inventory, turn);
         upkeep.index_check.step(inventory, indexer, turn);
         if inventory.unproven().next().is_none() {
             saver.step(inventory.ledger_mut(), turn);

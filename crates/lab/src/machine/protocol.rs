@@ -3,7 +3,7 @@
 use context::DepositContext;
 use directory::{
     CommitCondition, ContextVersion, DepositPage, DirectoryError, Era, Losses, NewDeposit,
-    RecordBasis, RecordedDeposit, Restoration, RetirementNotice, Settlement, Sighting,
+    Publication, RecordBasis, RecordedDeposit, Restoration, RetirementNotice, Settlement, Sighting,
 };
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
@@ -242,7 +242,7 @@ pub enum Action {
     Record(Era, NewDeposit, RecordTerms),
     /// Lets gateways count the deposits up to this one, and withdraws these in the same step. Ends in
     /// [`Event::Published`].
-    Publish(Era, u32, Vec<u32>),
+    Publish(Era, Publication, Vec<u32>),
     /// Ends in [`Event::Compared`] or [`Event::PeerRevoked`].
     Compare(PeerId, SyncMessage),
     /// A second comparison beside a late one, for searches alone. It ends in [`Event::Hurried`].
@@ -318,7 +318,7 @@ pub struct ToSeal {
 #[derive(Clone, Debug)]
 pub enum DirectoryChange {
     /// With the number up to which it publishes, and the marks that the directory must have first.
-    Restore(Era, Restoration, u32, Vec<Digest>),
+    Restore(Era, Restoration, Publication, Vec<Digest>),
     /// Makes room for the ledger's records, where the directory has unpublished others.
     DropUnpublished(Era),
     Settle(Era, Settlement),
@@ -332,6 +332,7 @@ pub enum DescribeReason {
     Restoring,
     Adopting,
     SetAside,
+    Checking,
 }
 
 /// A file in the log that is whole and durable.

@@ -98,11 +98,12 @@ impl Publisher {
         match (copies.outcome(ledger, saver, peers, turn), era) {
             (Some(Ok(())), Some(_)) if is_indexing => self.stage = Stage::Indexing(copies),
             (Some(Ok(())), Some(era)) => {
-                let (count, truncations) = (copies.count, ledger.truncations());
-                let withdrawn = inventory.chains().withdrawn_by(count);
+                let (count, truncations) =
+                    (inventory.publishable(copies.count), ledger.truncations());
+                let (withdrawn, publication) = inventory.chains().publication(count);
                 let withdraws = !withdrawn.is_empty();
                 self.stage = Stage::Publishing { era, count, truncations, withdraws };
-                turn.act(Action::Publish(era, count, withdrawn));
+                turn.act(Action::Publish(era, publication, withdrawn));
             }
             (Some(Err(refusal)), _) => self.fail(refusal, turn),
             _ => self.stage = Stage::Copying(copies),
@@ -111,8 +112,9 @@ impl Publisher {
 
     /// An earlier release may have published a replacement, and withdrawn nothing.
     fn is_due(&self, inventory: &Inventory, turn: &mut Turn) -> bool {
-        let (ledger, count) = (inventory.ledger(), inventory.ledger().count());
-        (ledger.published() < count || !inventory.chains().withdrawn_by(count).is_empty())
+        let (ledger, count) =
+            (inventory.ledger(), inventory.publishable(inventory.ledger().count()));
+        (ledger.published() < count || !inventory.chains().publication(count).0.is_empty())
             && !ledger.has_left()
             && (self.attempts.is_awaited()
                 || self.failure.as_ref().is_none_or(|(_, retry_at)| turn.has_reached(*retry_at)))
@@ -133,7 +135,7 @@ impl Publisher {
         match outcome {
             // The reply may be older than a backup that has been restored since.
             Ok(()) if reconciler.era() != Some(era) || ledger.truncations() != truncations => {}
-            Ok(()) if withdraws => {
+            Ok(()) | Err(DirectoryError::Outdated) if withdraws => {
                 self.stage = Stage::Reading(reconciler.ticket(), turn.after(READ_TIMEOUT));
             }
             Ok(()) => {

@@ -167,6 +167,12 @@ pub enum Refusal {
     OtherRules,
     #[error("the deposit is recorded but not confirmed, and may still appear; try again")]
     Unpublished,
+    #[error(
+        "the deposit is recorded, but cannot be confirmed while deposit {0} is lost, which is to \
+         replace another. Deposit that one's files again, or have the administrator retire it, \
+         which keeps the other. Then try again"
+    )]
+    BehindLostReplacement(u32),
     #[error("the deposit is not confirmed, but may still appear: {0}")]
     Directory(DirectoryError),
     #[error(

@@ -9,6 +9,7 @@ use search::{CatchUpHint, EraId};
 use super::adopter::Adopter;
 use super::chain_upkeep::ChainUpkeep;
 use super::eraser::Eraser;
+use super::file_check::FileCheck;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::{HintedRetirements, NoticedRetirements};
 use super::index_check::IndexCheck;
@@ -31,6 +32,7 @@ pub struct Upkeep {
     pub chains: ChainUpkeep,
     pub refill: Refill,
     pub index_check: IndexCheck,
+    pub file_check: FileCheck,
     /// By [`LogOrIndex`].
     pub erasers: [Eraser; 2],
     grace: GracePeriods,
@@ -64,6 +66,7 @@ impl Upkeep {
             chains: ChainUpkeep::default(),
             refill: Refill::default(),
             index_check: IndexCheck::default(),
+            file_check: FileCheck::default(),
             erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
             grace: GracePeriods::default(),
             noticed,

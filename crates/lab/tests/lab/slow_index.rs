@@ -60,7 +60,7 @@ fn a_deposit_is_published_when_it_is_indexed_however_long_that_takes() {
     node.handle(Event::Index(IndexContents { deposits: vec![(1, DIGEST)], spectra: 1 }));
     node.handle(Event::Installed(vec![(1, DIGEST)], Ok(())));
     node.handle(Event::Timer);
-    assert!(node.has_asked(|it| matches!(it, Action::Publish(_, 1, _))));
+    assert!(node.has_asked(|it| matches!(it, Action::Publish(_, it, _) if it.count == 1)));
     assert!(!node.has_asked(|it| matches!(it, Action::Reply(..))), "the curator is not refused");
 }
 
@@ -68,7 +68,7 @@ fn a_deposit_is_published_when_it_is_indexed_however_long_that_takes() {
 fn a_deposit_that_cannot_be_indexed_is_still_published_and_vouched_for() {
     let mut node = indexing_a_deposit();
     node.handle(Event::Installed(vec![(1, DIGEST)], Err("the disk is full".into())));
-    assert!(node.has_asked(|it| matches!(it, Action::Publish(_, 1, _))));
+    assert!(node.has_asked(|it| matches!(it, Action::Publish(_, it, _) if it.count == 1)));
     node.handle(Event::Published(Ok(())));
     assert_eq!((node.machine.status().through, node.machine.lease().published), (0, Some(1)));
 }

@@ -12,6 +12,7 @@ use search::Member;
 use spectra::{History, Provenance};
 use spectramesh_lab::machine::{DepositName, Fact, Refusal, Request, Response, Submission};
 
+use crate::disk::StoredFile;
 use crate::files;
 use crate::world::{Host, NodeId, World, ms, trace};
 
@@ -33,6 +34,8 @@ struct Run {
     revivals: u32,
     /// How often the lab had lost promises when it was withdrawn, unless a revival has begun since.
     withdrawal: Option<u32>,
+    /// The lab was called damaged for lost deposits, and one of them was a reading of it.
+    was_reported_lost: bool,
     /// The directory has shown it with no reading that is searched.
     was_unsearched: Cell<bool>,
 }
@@ -269,6 +272,16 @@ impl World {
         }
     }
 
+    /// The directory has found that the lab has lost deposits.
+    pub fn note_reported_loss(&mut self, lab: usize) {
+        let present = self.directory.present_history(lab);
+        let lost =
+            self.directory.histories[lab].iter().flatten().filter(|it| !present.contains(it));
+        for run in Vec::from_iter(lost.filter_map(|it| self.chains.run_of(lab, it))) {
+            self.run_at(self.labs[lab][0], run).was_reported_lost = true;
+        }
+    }
+
     /// Files count as their latest reading. If that is retired, they cannot restore an earlier one.
     pub fn give_up_if_replaced(&mut self, node: NodeId, lost: Digest) {
         let Some(run) = self.chains.run_of(self.nodes[node].lab, &lost) else { return };
@@ -291,13 +304,12 @@ impl World {
         self.chains.of(lab).find_map(|(number, run)| {
             let is_removed =
                 run.was_asked_to_withdraw || !run.digests.is_disjoint(&promises.asked_to_retire);
-            // A replacement's record may have been lost everywhere, and its number gone to another file.
+            // See "A run whose replacement is lost" among the inherent limits.
             let mut recorded = self.directory.histories[lab].iter().flatten();
-            let may_be_lost = promises.has_lost_a_disk
-                && self.directory.restores > 0
+            let is_lost = run.was_reported_lost
                 && recorded.any(|it| run.digests.contains(it) && !deposits.contains(it));
             let fault = match run.readings_in(deposits, retired) {
-                (1.., 0) if !is_removed && !may_be_lost => Some("a run has no reading"),
+                (1.., 0) if !is_removed && !is_lost => Some("a run has no reading"),
                 (_, 2..) => Some("a run is searched twice"),
                 _ => None,
             };
@@ -344,12 +356,22 @@ impl World {
         self.check_chains(lab, page);
         let disks = || self.labs[lab].iter().map(|&node| &self.nodes[node].disk);
         let (history, losses) = (self.directory.present_history(lab), self.promises[lab].losses);
+        // See "A withdrawal does not erase" among the inherent limits.
+        let machine = &self.nodes[self.labs[lab][0]].running.as_ref().unwrap().machine;
+        let is_unrelated = |(digest, file): &(&Digest, &StoredFile)| {
+            self.promises[lab].has_lost_a_disk
+                && !history.contains(digest)
+                && file.provenance.replaces.is_some()
+                && machine.replaced_by_upload(**digest, file.provenance).is_none()
+        };
         self.chains.of(lab).find_map(|(number, run)| {
             let is_gone = |it| run.withdrawal == Some(losses) && run.digests.contains(it);
+            let mut files = disks().flat_map(|disk| &disk.files);
             let mut facts = disks().flat_map(|disk| &disk.ledger);
             let fault = if run.receipt == Some(losses) && run.readings_in(history, &[]).0 == 0 {
                 Some("a run that has a receipt is lost")
-            } else if disks().any(|disk| disk.files.keys().any(is_gone)) {
+            } else if let Some((file, _)) = files.find(|it| is_gone(it.0) && !is_unrelated(it)) {
+                trace!(self, "recovery: {} stays", files::name(file));
                 Some("a withdrawn run's file is not erased")
             } else if facts.any(|fact| matches!(fact, Fact::Context(it) if is_gone(&it.digest))) {
                 Some("a withdrawn run's context is not erased")

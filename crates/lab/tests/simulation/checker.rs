@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use directory::DirectoryError;
+use directory::{DepositPage, DirectoryError, Losses};
 use library::Digest;
 use search::{Answer, Member};
 use spectra::{Query, SearchOptions};
@@ -143,6 +143,23 @@ impl World {
         let is_known = std::mem::take(&mut promises.unreported).into_iter().all(is_back)
             || self.directory.state.is_renumbered(spectra::LabId(lab as u32));
         assert!(is_known || promises.has_lost_a_tip, "a deposit is lost in silence");
+    }
+
+    /// A lab that lacks a replacement's file is confirmed without that and the later deposits. They can
+    /// have receipts only if its disks have gone back, and it must say so unless its tips have too.
+    pub fn check_unpublished_receipts(&mut self, lab: usize, page: &DepositPage) {
+        let losses = Losses::from_iter(self.directory.state.losses_of(spectra::LabId(lab as u32)));
+        let promises = &mut self.promises[lab];
+        let next = page.deposits.get(page.published as usize);
+        if next.is_some_and(|it| it.reading.provenance.replaces.is_some())
+            && promises.has_lost_a_disk
+            && (promises.has_lost_a_tip || losses.open().next().is_some())
+        {
+            let lost = promises.receipts.extract_if(.., |it| it.0 > page.published);
+            let lost = Vec::from_iter(lost.map(|it| (it.0, it.1)));
+            promises.losses += u32::from(!lost.is_empty());
+            promises.lost_receipts.extend(lost);
+        }
     }
 
     pub fn note_receipt(&mut self, node: NodeId, number: u32, digest: Digest) {

@@ -109,7 +109,7 @@ impl World {
         era: Option<Era>,
         change: LabChange,
     ) -> Result<u32, DirectoryError> {
-        let confirms = matches!(&change, LabChange::Restore(it, _) if it.confirms)
+        let confirms = matches!(&change, LabChange::Restore(it, _) | LabChange::TakeOver(it, _) if it.confirms)
             && self.directory.page(lab).is_ok_and(|page| !page.is_confirmed);
         let outcome =
             self.directory.state.apply(Command::ForLab { lab: LabId(lab as u32), era, change });
@@ -127,6 +127,7 @@ impl World {
             self.promises[lab].check_directory(&history, &page.retired);
             if confirms && page.is_confirmed {
                 self.check_lost_receipts(lab, &history);
+                self.check_unpublished_receipts(lab, &page);
             }
             self.check_chains(lab, &page);
             *self.directory.histories[lab].last_mut().unwrap() = history;

@@ -21,6 +21,8 @@ pub struct Disk {
     pub files: BTreeMap<Digest, StoredFile>,
     /// Other readings than were recorded. They count no more until the node starts again.
     pub rejected: BTreeMap<Digest, StoredFile>,
+    /// Those of the files that fail their next check.
+    pub damaged: BTreeSet<Digest>,
     /// Never synced.
     pub index: BTreeMap<u32, Digest>,
     /// What each number was last indexed from. The real index does not know this.
@@ -47,6 +49,7 @@ impl Disk {
     /// A file that counts stays, whatever its reading.
     pub fn write_file(&mut self, digest: Digest, provenance: Provenance) {
         self.rejected.remove(&digest);
+        self.damaged.retain(|it| self.files.contains_key(it));
         let order = self.files.len() as u32 + 1;
         self.files.entry(digest).or_insert(StoredFile { order, is_synced: false, provenance });
     }
@@ -77,6 +80,9 @@ impl Disk {
 
     /// Returns the file's order, if it is there.
     pub fn sync_file(&mut self, digest: &Digest) -> Option<u32> {
+        if self.damaged.remove(digest) {
+            self.files.remove(digest);
+        }
         let file = self.files.get_mut(digest)?;
         file.is_synced = true;
         Some(file.order)

@@ -108,14 +108,15 @@ impl World {
                     },
                 );
             }
-            Action::Publish(era, count, withdrawn) => self.call_directory(
+            Action::Publish(era, publication, withdrawn) => self.call_directory(
                 host,
                 move |world| {
                     let change = if withdrawn.is_empty() {
+                        let count = publication.count;
                         world.log_in_tail(lab, era, &LabChange::Publish(count));
                         LabChange::Publish(count)
                     } else {
-                        LabChange::Restore(Restoration { withdrawn, ..Default::default() }, count)
+                        publication.with(Restoration { withdrawn, ..Default::default() })
                     };
                     world.change_lab(lab, Some(era), change).inspect(|_| world.after_change(id))
                 },
@@ -132,7 +133,7 @@ impl World {
         match change {
             DirectoryChange::Restore(era, lost, published, marks) => {
                 self.change_lab(lab, Some(era), LabChange::Bar(marks))?;
-                self.change_lab(lab, Some(era), LabChange::Restore(lost, published))
+                self.change_lab(lab, Some(era), published.with(lost))
             }
             DirectoryChange::DropUnpublished(era) => {
                 self.count("drops of unpublished records");

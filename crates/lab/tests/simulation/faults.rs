@@ -68,6 +68,24 @@ impl World {
         }
     }
 
+    /// Disks fail as the directory goes back, so that records are lost everywhere.
+    pub fn plan_lost_records(&mut self, length: Duration) {
+        for _ in 0..self.random.random_range(1..4) {
+            let time = length.mul_f64(self.random.random());
+            let earlier = time.mul_f64(self.random.random());
+            self.after(earlier, Host::Outside, World::back_up);
+            self.after(time, Host::Outside, |world| {
+                trace!(world, "fault: disks fail with the directory");
+                let lab = world.labs.choose(&mut world.random).unwrap().clone();
+                for &node in &lab {
+                    let faults: [Act; 3] = [World::damage_disk, World::replace_disk, World::crash];
+                    faults.choose(&mut world.random).unwrap()(world, node);
+                }
+                world.restore_directory(lab[0]);
+            });
+        }
+    }
+
     /// Ends every fault. The administrator adds again any lab that the directory has forgotten.
     pub fn heal(&mut self) {
         trace!(self, "the faults end");

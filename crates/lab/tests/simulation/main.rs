@@ -21,6 +21,7 @@ mod frozen_node;
 mod gateway;
 mod lost_numbers;
 mod lost_policy;
+mod lost_replacements;
 mod moved_node;
 mod node;
 mod operator;
@@ -207,6 +208,18 @@ fn they_do_so_too_if_runs_are_replaced() {
     ] {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
     }
+}
+
+#[test]
+fn no_run_loses_its_last_reading_in_silence() {
+    let total = run_all(|seed| {
+        let plan = |world: &mut World, length| {
+            world.plan_chains(length);
+            world.plan_lost_records(length);
+        };
+        run_with(seed, plan).tally
+    });
+    assert!(seeds() != USUAL_SEEDS || total.get("losses accepted after a lost disk") > Some(&100));
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl World {
     }
 
     /// Returns when the file is stored, and the node has been asked to save it.
-    fn begin_upload(
+    pub fn begin_upload(
         &mut self,
         node: NodeId,
         file: (Digest, Provenance),
@@ -96,19 +96,25 @@ impl World {
         self.reply_to(node, Request::Deposit(submission))
     }
 
-    fn link_to_file(&mut self, old: u8) -> ShortDigest {
+    pub fn link_to_file(&mut self, old: u8) -> ShortDigest {
         self.promises[0].asked_to_withdraw.insert(digest(old));
         let machine = self.first_machine();
         let revival = machine.revival_of(machine.record_of(&digest(old)).unwrap().number);
         machine.link_to(Digest::default(), digest(old), revival.map(|it| it.1), None).unwrap()
     }
 
-    fn begin_replacing(&mut self, node: NodeId, link: ShortDigest, file: u8, given: &str) -> Reply {
+    pub fn begin_replacing(
+        &mut self,
+        node: NodeId,
+        link: ShortDigest,
+        file: u8,
+        given: &str,
+    ) -> Reply {
         let provenance = Provenance { replaces: Some(link), ..Default::default() };
         self.begin_upload(node, (digest(file), provenance), giving(given))
     }
 
-    fn replace(&mut self, old: u8, file: u8) {
+    pub fn replace(&mut self, old: u8, file: u8) {
         let link = self.link_to_file(old);
         let reply = self.begin_replacing(0, link, file, "");
         self.run_for(ms(15_000));
@@ -387,7 +393,7 @@ fn the_revival_of_a_reading_that_was_never_searched_leaves_no_earlier_one() {
         let retire = |number| Command::RetireDeposit { lab: "lab-0".into(), number };
         assert!(world.directory.state.apply(retire(1)).is_err(), "a recorded successor wins");
         world.directory.state.apply(retire(2)).unwrap();
-        world.run_for(ms(20_000));
+        world.retire_first_deposit();
         world.replace(2, 3);
         assert_eq!(world.published(), (3, vec![1, 2]));
     }

@@ -113,6 +113,10 @@ impl World {
             if reply.iter().any(|(_, mark)| *mark == LossMark::Found) {
                 world.promises[lab.0 as usize].unreported.clear();
             }
+            let losses = Losses::from_iter(reply.iter().copied());
+            if losses.open().any(|it| matches!(it.what, Sighting::Deposits(_))) {
+                world.note_reported_loss(lab.0 as usize);
+            }
             let is_judged = reply.iter().all(|(_, mark)| *mark != LossMark::Suspected);
             let unjudged = DirectoryError::Unavailable("it cannot compare yet".into());
             is_judged.then(|| Losses::from_iter(reply)).ok_or(unjudged)

@@ -3,13 +3,15 @@
 //! 1. **The record decides.** It names the deposit that it replaces by a [link](replacement_link),
 //!    and the directory [commits](super::requests::commit) it only if that has no other successor.
 //! 2. **The withdrawal follows from the record.** Whoever publishes it withdraws that deposit in the
-//!    same step, so no answer has both readings, or neither.
+//!    same step, so no answer has both readings, or neither. That [needs a replacement](takeover) which
+//!    can be searched.
 //! 3. **A recorded successor wins.** A curator who withdraws or keeps a deposit *closes* its link, and
 //!    the directory then refuses that link. If it was used before, the curator is refused.
 //! 4. Otherwise the link is [*ended*](super::chain_upkeep). A record that has it comes from a history which a
 //!    restore has lost, and is withdrawn as it is published.
 
 mod earlier_releases;
+mod takeover;
 
 use std::collections::BTreeSet;
 
@@ -101,7 +103,7 @@ impl ChainIndex {
     }
 
     pub fn of<'a>(&'a self, ledger: &'a Ledger) -> Chains<'a> {
-        Chains { index: self, ledger }
+        Chains { index: self, ledger, also_retired: &[] }
     }
 }
 
@@ -110,6 +112,7 @@ impl ChainIndex {
 pub struct Chains<'a> {
     index: &'a ChainIndex,
     ledger: &'a Ledger,
+    also_retired: &'a [u32],
 }
 
 impl<'a> Chains<'a> {
@@ -145,13 +148,19 @@ impl<'a> Chains<'a> {
 
     /// The numbers of those of these files that are live.
     pub fn live_among(self, files: impl Iterator<Item = DigestStart>) -> impl Iterator<Item = u32> {
+        self.recorded_among(files).filter(move |it| self.is_live(it)).map(|it| it.number)
+    }
+
+    fn recorded_among(
+        self,
+        files: impl Iterator<Item = DigestStart>,
+    ) -> impl Iterator<Item = &'a RecordedDeposit> {
         let padded =
             |start: DigestStart, byte| std::array::from_fn(|at| *start.get(at).unwrap_or(&byte));
         let alike = move |it| {
             self.index.numbers.range((padded(it, 0), 0)..=(padded(it, u8::MAX), u32::MAX))
         };
-        let noted = files.flat_map(alike).map(|it| it.1);
-        noted.filter(move |&it| self.ledger.record(it).is_some_and(|it| self.is_live(it)))
+        files.flat_map(alike).filter_map(move |it| self.ledger.record(it.1))
     }
 
     /// The deposit that the file `new` replaces. Clients could make the links of 0.4 fit several.
@@ -169,7 +178,7 @@ impl<'a> Chains<'a> {
     pub fn taken_over_by(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
         let (link, old) = (link_of(new)?, self.predecessor(new)?);
         let is_meant = !earlier_releases::is_link_to(link, old) || self.was_meant(new, old);
-        (is_meant && !self.is_ended(link)).then_some(old)
+        (is_meant && !self.is_ended(link) && !self.spares(new, old, u32::MAX)).then_some(old)
     }
 
     /// The records that name this very file.
@@ -217,15 +226,6 @@ impl<'a> Chains<'a> {
     /// Those of them that are published.
     pub fn searched_instead_of(self, digest: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
         self.live_instead_of(digest).filter(move |it| it.number <= self.ledger.published())
-    }
-
-    /// What the step that publishes so many deposits must withdraw.
-    pub fn withdrawn_by(self, count: u32) -> Vec<u32> {
-        let both = self.unfinished(count).flat_map(|new| {
-            [self.taken_over_by(new), self.ledger.is_withdrawn(&new.digest).then_some(new)]
-        });
-        let due = both.flatten().filter(|it| it.number <= count && !self.is_gone(it));
-        due.map(|it| it.number).collect()
     }
 
     /// As many of so many deposits as can be searched with the ledger's retirements, and double no run.

@@ -92,6 +92,7 @@ impl DirectoryReconciler {
             if !adopt_doubted(&mut page, inventory, turn) {
                 return self.drop_unpublished(page.era, turn);
             }
+            inventory.ledger_mut().note_tip(self.tip);
             let ledger = inventory.ledger();
             self.to_publish = ledger.published();
             if ledger.published() == ledger.count() {
@@ -148,6 +149,7 @@ impl DirectoryReconciler {
         let Stage::Copying(page, copies) = &mut self.stage else { return };
         match copies.outcome(inventory.ledger(), saver, peers, turn) {
             None => return,
+            Some(Ok(())) if inventory.unchecked_replacements().next().is_some() => return,
             Some(Ok(())) => self.to_publish = copies.count,
             Some(Err(_)) if self.standing.is_reconciled && peers.count() < 2 => {}
             Some(Err(refusal)) => {

@@ -1,6 +1,8 @@
 //! How a pass gives the directory what it lacks, and confirms the lab.
 
-use directory::{DepositPage, DirectoryError, MAX_DEPOSITS_AT_ONCE, RecordedDeposit, Restoration};
+use directory::{
+    DepositPage, DirectoryError, MAX_DEPOSITS_AT_ONCE, Publication, RecordedDeposit, Restoration,
+};
 
 use super::{AfterRestoring, DirectoryReconciler, Stage};
 use crate::machine::directory_gaps;
@@ -74,7 +76,8 @@ impl DirectoryReconciler {
         );
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
-        if page.is_confirmed || has_new_numbers || ledger.has_left() {
+        let has_no_loss = || inventory.chains().replaced_by_nothing().next().is_none();
+        if page.is_confirmed && has_no_loss() || has_new_numbers || ledger.has_left() {
             return self.send(page, lost, has_new_numbers, inventory, turn);
         }
         let must_go_first = |it: &RecordedDeposit| {
@@ -84,12 +87,16 @@ impl DirectoryReconciler {
             return self.stage = Stage::GivingBack(page, lost, None);
         }
         // Gateways hear of them only with the confirmation, unless they take several calls.
-        let published =
-            if lost.deposits.len() > MAX_DEPOSITS_AT_ONCE { ledger.published() } else { 0 };
+        let count = if lost.deposits.len() > MAX_DEPOSITS_AT_ONCE { ledger.published() } else { 0 };
+        let published = Publication::from(count);
         let records = Restoration { retired: Vec::new(), withdrawn: Vec::new(), ..lost.clone() };
         let marks = directory_gaps::marks_of_binless(&records, &page, ledger);
         turn.act(Action::Change(DirectoryChange::Restore(page.era, records, published, marks)));
         self.stage = Stage::PuttingBack(page, lost);
+    }
+
+    pub fn is_giving_back(&self) -> bool {
+        matches!(self.stage, Stage::GivingBack(..))
     }
 
     /// If the pass is giving back: its tickets at the two mirrors, which it asks for only once.
@@ -115,7 +122,10 @@ impl DirectoryReconciler {
         turn: &mut Turn,
     ) {
         let ledger = inventory.ledger();
-        lost.withdrawn.extend(inventory.chains().withdrawn_by(self.to_publish));
+        self.to_publish = inventory.publishable(self.to_publish);
+        let (replaced, publication) =
+            inventory.chains().with_retired(&page.retired).publication(self.to_publish);
+        lost.withdrawn.extend(replaced);
         if ledger.has_left() {
             // A peer has just said so. Gateways would cover a lab that was confirmed now.
             self.stage = Stage::Idle;
@@ -132,7 +142,7 @@ impl DirectoryReconciler {
         let (era, records) = (page.era, lost.records());
         let marks = directory_gaps::marks_of_binless(&lost, &page, ledger);
         self.stage = Stage::Restoring { page, records, then };
-        turn.act(Action::Change(DirectoryChange::Restore(era, lost, self.to_publish, marks)));
+        turn.act(Action::Change(DirectoryChange::Restore(era, lost, publication, marks)));
     }
 
     pub fn on_changed(
@@ -152,6 +162,7 @@ impl DirectoryReconciler {
             ) if !page.is_confirmed => {
                 self.drop_unpublished(page.era, turn);
             }
+            (_, Err(DirectoryError::Outdated)) => self.request(),
             (_, Err(error)) => self.on_error(error, inventory, turn),
             (Stage::Restoring { page, then: AfterRestoring::Succeed, .. }, _) => {
                 self.succeed(&page, inventory, turn);

@@ -38,6 +38,8 @@ pub enum Mark {
     Retired(DigestStart),
     /// The file has had such a number, and so perhaps a receipt.
     Displaced(DigestStart),
+    /// It was withdrawn because a replacement was published.
+    Replaced(DigestStart),
     /// It was retired, and a restored directory was given its record without its bins.
     Binless(DigestStart),
     /// Some node has failed to save its tip in time.
@@ -95,6 +97,11 @@ impl Marks {
     pub fn retired(&self) -> impl Iterator<Item = DigestStart> {
         let read = |it| if let Mark::Retired(file) = it { Some(file) } else { None };
         self.run(Mark::Retired(DigestStart::default()), read)
+    }
+
+    pub fn replaced(&self) -> impl Iterator<Item = DigestStart> {
+        let read = |it| if let Mark::Replaced(file) = it { Some(file) } else { None };
+        self.run(Mark::Replaced(DigestStart::default()), read)
     }
 
     pub fn binless(&self) -> impl Iterator<Item = DigestStart> {

@@ -309,6 +309,11 @@ impl Commit {
                         Confirmation::begin(Needed::Everything, services, turn),
                     )
                 }
+                (Stage::Publishing(..), Some(number))
+                    if let Some(lost) = inventory.lost_replacement().filter(|&it| it < number) =>
+                {
+                    return Err(Refusal::BehindLostReplacement(lost));
+                }
                 (Stage::Publishing(_, deadline), Some(_)) if publisher.awaits_index() => {
                     *deadline = turn.after(DIRECTORY_TIMEOUT);
                     return Ok(None);

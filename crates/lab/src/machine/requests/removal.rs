@@ -182,7 +182,8 @@ fn keep(digest: Digest, inventory: &mut Inventory) {
 pub(super) fn digest_named(name: DepositName, services: &Services) -> Result<Digest, Refusal> {
     let (DepositName { number, digest }, reconciler) = (name, &services.reconciler);
     let record = services.inventory.ledger().record(number);
-    let record = record.filter(|_| number <= reconciler.recorded_count());
+    let is_held_up = || services.inventory.lost_replacement().is_some();
+    let record = record.filter(|_| number <= reconciler.recorded_count() || is_held_up());
     let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
     if digest.is_some_and(|digest| digest != recorded) {
         return Err(Refusal::OtherDeposit(number));
