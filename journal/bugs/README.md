@@ -74,6 +74,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W130 | [An earlier upload is erased although its record is on its way](W130-discarded-upload-has-a-record.md) |
 | W240 | [A replacement that was lost or retired erased the deposit that it was to replace](W240-lost-replacement-erases-the-old-deposit.md) |
 | W241 | [A run had no reading after a restore, and nobody was told](W241-withdrawal-outlasts-its-replacement.md) |
+| W242 | [The disks of a history that was given up brought a withdrawn run back in silence](W242-abandoned-disks-revive-a-run.md) |
 | W290 | [`lab settle --adopt --accept-loss` accepted the loss even if the adoption was refused](W290-refused-adoption-accepts-the-loss.md) |
 | W291 | [`lab settle --adopt` doubled live scans unasked](W291-adoption-doubles-live-scans.md) |
 | W292 | [A node that lost `peers.json` forgot a peer that was dropped](W292-lost-list-forgets-a-dropped-peer.md) |

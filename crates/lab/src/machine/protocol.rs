@@ -286,6 +286,9 @@ pub struct RecordTerms {
 pub struct Tip {
     pub published: History,
     pub withdrawn: Vec<u32>,
+    /// Those of them whose whole run was withdrawn.
+    #[serde(default)]
+    pub closed: Vec<u32>,
     /// The latest that this node has confirmed of each deposit.
     pub corrections: Vec<(Digest, ContextVersion)>,
 }

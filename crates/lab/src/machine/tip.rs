@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use directory::ContextVersion;
 use library::Digest;
-use spectra::History;
+use spectra::{History, shorten};
 
 use super::ledger::Ledger;
 use super::marks::Mark;
@@ -36,7 +36,7 @@ pub fn are_tips_trusted(ledger: &Ledger) -> bool {
 pub struct TipKeeper {
     written: Option<Tip>,
     corrections: BTreeMap<Digest, ContextVersion>,
-    /// The ledger's published deposits, retirements and count of withdrawals at the latest look.
+    /// The ledger's published deposits, retirements and count of bars at the latest look.
     seen: Option<(History, Arc<[u32]>, usize)>,
     writes: Rounds,
     is_writing: bool,
@@ -73,21 +73,27 @@ impl TipKeeper {
         let is_awaited = self.writes.is_awaited();
         let published = ledger.history_at(ledger.published()).expect("it is within the ledger");
         let is_seen = self.seen.as_ref().is_some_and(|(history, retired, withdrawn)| {
-            (*history, *withdrawn) == (published, ledger.withdrawn().len())
+            (*history, *withdrawn) == (published, ledger.bar_count())
                 && Arc::ptr_eq(retired, ledger.retired())
         });
         if is_seen && !is_awaited {
             return;
         }
-        self.seen = Some((published, ledger.retired().clone(), ledger.withdrawn().len()));
+        self.seen = Some((published, ledger.retired().clone(), ledger.bar_count()));
         self.corrections.retain(|digest, _| !ledger.is_withdrawn(digest));
         let is_withdrawn = |number: &u32| {
             *number <= published.deposits
                 && ledger.record(*number).is_some_and(|it| ledger.is_withdrawn(&it.digest))
         };
+        let withdrawn = Vec::from_iter(ledger.retired().iter().copied().filter(is_withdrawn));
+        let is_closed = |number: &u32| {
+            let link = ledger.record(*number).map(|it| shorten(&it.digest));
+            link.is_some_and(|it| ledger.marks().has_exactly(Mark::Ended(it)))
+        };
         let tip = Tip {
             published,
-            withdrawn: ledger.retired().iter().copied().filter(is_withdrawn).collect(),
+            closed: withdrawn.iter().copied().filter(is_closed).collect(),
+            withdrawn,
             corrections: self.corrections.iter().map(|(digest, it)| (*digest, *it)).collect(),
         };
         self.writes.begin();

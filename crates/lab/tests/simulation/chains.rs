@@ -5,12 +5,12 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{DepositPage, extend_running_hash};
+use directory::{DepositPage, extend_running_hash, replacement_link};
 use library::Digest;
 use rand::prelude::*;
 use search::Member;
-use spectra::{History, Provenance};
-use spectramesh_lab::machine::{DepositName, Fact, Refusal, Request, Response, Submission};
+use spectra::{History, LabId, Provenance};
+use spectramesh_lab::machine::{DepositName, Fact, Mark, Refusal, Request, Response, Submission};
 
 use crate::disk::StoredFile;
 use crate::files;
@@ -34,6 +34,8 @@ struct Run {
     revivals: u32,
     /// How often the lab had lost promises when it was withdrawn, unless a revival has begun since.
     withdrawal: Option<u32>,
+    /// The marks that ended its links then.
+    ends: Vec<Mark>,
     /// The lab was called damaged for lost deposits, and one of them was a reading of it.
     was_reported_lost: bool,
     /// The directory has shown it with no reading that is searched.
@@ -237,9 +239,16 @@ impl World {
                 let gone = page.withdrawn.iter().map(|&it| page.deposits[it as usize - 1].digest);
                 let own = gone.filter(|it| world.chains.run_of(lab, it) == Some(run));
                 world.promises[lab].withdrawals.extend(own.map(|it| (it, world.now)));
+                let machine = &world.nodes[node].running.as_ref().unwrap().machine;
+                let links = world.chains.0[&(lab, run)].digests.iter().flat_map(|&file| {
+                    (0..8).map(move |generation| replacement_link(&file, generation))
+                });
+                let ends = Vec::from_iter(
+                    links.map(Mark::Ended).filter(|it| machine.has_bar(&it.packed())),
+                );
                 let model = world.run_at(node, run);
                 if model.revivals == revivals {
-                    model.withdrawal = Some(losses);
+                    (model.withdrawal, model.ends) = (Some(losses), ends);
                 }
             }
             Err(Refusal::Replaced(..)) => world.count("replaced deposits named"),
@@ -269,6 +278,20 @@ impl World {
         if let Some(run) = self.chains.run_of(lab, &digest) {
             self.run_at(self.labs[lab][0], run).was_called_off = true;
             self.allow_erasing(self.labs[lab][0], run);
+        }
+    }
+
+    /// A replacement leaves a withdrawal too, so that of a run is lost with the ends of its links.
+    pub fn drop_lost_run_withdrawals(&mut self, lab: usize) {
+        let bars = self.directory.state.bars_after(LabId(lab as u32), None).unwrap_or_default();
+        let is_kept = |mark: &Mark| {
+            let has_it =
+                |&it: &NodeId| self.nodes[it].disk.synced_ledger.contains(&Fact::Marked(*mark));
+            bars.contains(&mark.packed()) || self.labs[lab].iter().any(has_it)
+        };
+        let lost = self.chains.of(lab).filter(|(_, run)| !run.ends.iter().all(is_kept));
+        for run in Vec::from_iter(lost.map(|it| it.0)) {
+            self.run_at(self.labs[lab][0], run).withdrawal = None;
         }
     }
 

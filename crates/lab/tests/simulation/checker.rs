@@ -230,6 +230,7 @@ impl World {
             return;
         }
         self.drop_lost_contexts(lab);
+        self.drop_lost_run_withdrawals(lab);
         let mut promises = std::mem::take(&mut self.promises[lab]);
         let Promises {
             receipts,

@@ -94,3 +94,20 @@ fn a_node_that_kept_running_vouches_only_with_all_but_one_of_its_lab() {
         }
     }
 }
+
+#[test]
+fn disks_of_a_history_that_was_given_up_bring_no_withdrawn_run_back_in_silence() {
+    for mut world in worlds() {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        world.replace(1, 2);
+        let abandoned = world.copy_disks();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.withdraw_number(1, None);
+        world.go_back_with_tips(backup, Some(abandoned));
+        (0..world.nodes.len()).for_each(|node| world.start_node(node));
+        world.run_until(|world| world.directory.page(0).unwrap().is_confirmed);
+        assert_eq!(world.open_losses(), [Sighting::Removal(2)]);
+    }
+}

@@ -80,6 +80,11 @@ impl Marks {
         self.0.iter().copied()
     }
 
+    /// It does not look for the form of release 0.4, which takes a hash.
+    pub fn has_exactly(&self, mark: Mark) -> bool {
+        self.0.contains(&mark)
+    }
+
     pub fn has(&self, mark: Mark) -> bool {
         self.0.contains(&mark) || earlier::form_of(mark).is_some_and(|it| self.0.contains(&it))
     }
