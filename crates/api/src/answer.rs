@@ -37,13 +37,15 @@ pub struct Declined {
 }
 
 /// `access`: the researcher may not search the lab. `options`: the search is not a standard one.
-/// `budget`: the batch does not fit in the researcher's daily budget there.
+/// `budget`: the batch does not fit in the researcher's daily budget there. `sightings`: the lab
+/// shows the researcher no sightings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum DeclineCause {
     Access,
     Options,
     Budget,
+    Sightings,
 }
 
 impl Declined {
@@ -61,8 +63,23 @@ impl Declined {
                 "The batch does not fit in what is left of your daily budget of spectra at the lab. \
                  It starts again at 00:00 UTC. For more, ask the lab to trust you."
             }
+            DeclineCause::Sightings => {
+                "The lab shows its sightings to nobody, or only to researchers whom it trusts."
+            }
         };
         Declined { cause, detail: detail.to_owned(), labs }
+    }
+
+    /// The same, for a request for sightings.
+    pub fn of_sightings(cause: DeclineCause, labs: BTreeSet<String>) -> Declined {
+        const OPTIONS: &str = "The lab answers you only standard sightings: precursor_ppm 5, 10 or 20, \
+             isotope_errors from -2 to 2, fragment_da 0.02, 0.05 or 0.5, or fragment_ppm 20, a \
+             min_score of two decimals, and min_matched_peaks of at least 6. For other options, ask \
+             the lab to trust you.";
+        match cause {
+            DeclineCause::Options => Declined { cause, detail: OPTIONS.to_owned(), labs },
+            _ => Declined::new(cause, labs),
+        }
     }
 }
 
@@ -193,12 +210,16 @@ impl Coverage {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SpectrumResult {
     /// The `id` of the query spectrum.
     pub id: String,
     /// Best first. Ties go by lab name, then deposit, then index.
     pub hits: Vec<Hit>,
+    /// In place of hits, if a client has made this of a [`SightingsAnswer`](crate::SightingsAnswer).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(ignore)]
+    pub sightings: Vec<crate::Sighting>,
 }
 
 /// A library spectrum that resembles the query. `lab`, `deposit` and `index` identify it.

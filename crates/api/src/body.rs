@@ -21,6 +21,17 @@ pub fn check_texts(body: &[u8]) -> Result<(), Problem> {
 /// Reads the body of `POST /v1/search`. Its values are checked by [`SearchRequest::options`] and
 /// [`SearchRequest::queries`].
 pub fn parse_search(body: &[u8]) -> Result<SearchRequest, Problem> {
+    Some(parse(body)?).filter(|request| !request.is_for_sightings()).ok_or_else(|| {
+        Problem::bad_request("min_matched_peaks is an option of /v1/sightings only; leave it out")
+    })
+}
+
+/// Likewise for `POST /v1/sightings`.
+pub fn parse_sightings(body: &[u8]) -> Result<SearchRequest, Problem> {
+    parse(body).map(SearchRequest::for_sightings)
+}
+
+fn parse(body: &[u8]) -> Result<SearchRequest, Problem> {
     if body.len() > MAX_SEARCH_BODY_BYTES {
         let limit = MAX_SEARCH_BODY_BYTES >> 20;
         return Err(Problem::too_large(format!(

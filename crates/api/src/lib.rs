@@ -21,12 +21,14 @@ mod renumbering;
 mod request;
 mod retired;
 mod search_log;
+mod sighting_row;
+mod sightings;
 
 pub use answer::{
     CUT_OFF, Coverage, DeclineCause, Declined, Hit, OmittedList, SearchAnswer, SpectrumResult,
     Status,
 };
-pub use body::{check_texts, parse_search};
+pub use body::{check_texts, parse_search, parse_sightings};
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
@@ -47,7 +49,7 @@ pub use lookup::{
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};
-pub use policy::{BlockSpread, LabPolicy, Permission, PolicyChange, PolicyVersion};
+pub use policy::{BlockSpread, LabPolicy, Permission, PolicyChange, PolicyVersion, Sightings};
 pub use problem::Problem;
 pub use question::{Answer, DepositName, Question, Replace};
 pub use refusal::Refusal;
@@ -58,3 +60,5 @@ pub use request::{
 };
 pub use retired::{MAX_LISTED_RETIREMENTS, RetiredList, RetiredRequest};
 pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow, SeenNames};
+pub use sighting_row::{BestMatch, Sighting};
+pub use sightings::{SightingsAnswer, SightingsResult};

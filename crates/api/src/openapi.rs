@@ -7,6 +7,7 @@
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
+use crate::sightings::SightingsRequest;
 use crate::{
     Departure, DepositList, DepositReceipt, Digest, DigestRequest, FileWithdrawal, HitPeaks,
     IdentifyAnswer, LabPolicy, LookupAnswer, LookupRequest, PeaksRequest, PolicyChange,
@@ -21,7 +22,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -48,6 +49,14 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn search() {}
+
+/// Ask which labs have seen each spectrum, how often, and since when.
+#[utoipa::path(post, path = "/v1/sightings", tag = "gateway", request_body = SightingsRequest, responses(
+    (status = 200, description = "The exact rows of the covered labs.", body = crate::SightingsAnswer),
+    (status = "4XX", description = "As for a search.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "As for a search.", body = Problem, content_type = "application/problem+json"),
+))]
+fn sightings() {}
 
 /// Search at most 100 spectra together with their decoys, and say which matches are confident.
 ///

@@ -15,6 +15,18 @@ pub enum Permission {
     Trusted,
 }
 
+/// Which of the researchers that a lab answers get its sightings.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Sightings {
+    Off,
+    Trusted,
+    #[default]
+    Everyone,
+}
+
 /// Who may search a lab. A researcher's own entry counts first, then those of their groups, and
 /// then `everyone`. Of several groups, a blocked one decides; otherwise the one that allows most does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +37,8 @@ pub struct LabPolicy {
     pub researchers: BTreeMap<String, Permission>,
     /// The spectra that a researcher who is not trusted may send the lab in a day (UTC).
     pub daily_budget: u64,
+    #[serde(default)]
+    pub sightings: Sightings,
     /// After a change: the lab's nodes that could not be told, by their addresses, or by their names
     /// if `peers` lacks them. Each follows the old policy until it reaches one of the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -50,6 +64,8 @@ pub struct PolicyChange {
     pub researchers: BTreeMap<String, Option<Permission>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub daily_budget: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sightings: Option<Sightings>,
     /// Required if the change loosens the policy. It then loosens nothing that was decided since,
     /// however late it arrives.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -74,6 +90,7 @@ impl PolicyChange {
         };
         let lists = [(&self.groups, &policy.groups), (&self.researchers, &policy.researchers)];
         self.daily_budget.is_some_and(|asked| asked <= policy.daily_budget)
+            || self.sightings.is_some_and(|it| it <= policy.sightings.min(Sightings::Trusted))
             || self.everyone.is_some() && restricts(self.everyone, Some(policy.everyone))
             || lists.iter().any(|(asked, held)| {
                 asked.iter().any(|(name, given)| restricts(*given, held.get(name).copied()))
@@ -84,6 +101,7 @@ impl PolicyChange {
     pub fn may_loosen(&self) -> bool {
         let mut entries = self.groups.values().chain(self.researchers.values());
         self.daily_budget.is_some()
+            || self.sightings > Some(Sightings::Off)
             || self.everyone.is_some_and(|given| given != Permission::Blocked)
             || entries.any(|given| *given != Some(Permission::Blocked))
     }
@@ -97,6 +115,7 @@ impl PolicyChange {
             None => held.is_some_and(|held| *held != Permission::Trusted),
         };
         self.daily_budget > Some(policy.daily_budget)
+            || self.sightings > Some(policy.sightings)
             || self.everyone > Some(policy.everyone)
             || lists.iter().any(|(asked, held)| {
                 asked.iter().any(|(name, given)| loosens_entry(*given, held.get(name)))
@@ -141,6 +160,8 @@ mod tests {
             json!({"researchers": {"cy": "blocked"}}),
             json!({"groups": {"core": null}}),
             json!({"groups": {"rivals": "blocked"}}),
+            json!({"sightings": "trusted"}),
+            json!({"sightings": "off"}),
             json!({"daily_budget": 9}),
             json!({"daily_budget": 10}),
         ] {
@@ -159,11 +180,12 @@ mod tests {
     #[test]
     fn only_a_change_that_could_allow_somebody_more_loosens() {
         let policy = json!({"lab": "hill", "everyone": "standard", "daily_budget": 10,
-            "groups": {"core": "trusted"}, "researchers": {"ada": "blocked", "bo": "standard"}});
+            "sightings": "trusted", "groups": {"core": "trusted"}, "researchers": {"ada": "blocked", "bo": "standard"}});
         let policy: LabPolicy = from_value(policy).unwrap();
         let loosens = |change| from_value::<PolicyChange>(change).unwrap().loosens(&policy);
         for change in [
             json!({"everyone": "trusted"}),
+            json!({"sightings": "everyone"}),
             json!({"daily_budget": 11}),
             json!({"researchers": {"ada": "standard", "bo": "blocked"}}),
             json!({"researchers": {"ada": null}}),
@@ -175,6 +197,7 @@ mod tests {
         }
         for change in [
             json!({}),
+            json!({"sightings": "off"}),
             json!({"groups": {"core": null}}),
             json!({"everyone": "standard", "daily_budget": 10}),
             json!({"everyone": "blocked", "daily_budget": 9}),

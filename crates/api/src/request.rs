@@ -58,6 +58,10 @@ pub struct SearchRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(default = 0, minimum = 0, maximum = 1)]
     pub min_score: Option<f64>,
+    /// Only a request [for sightings](Self::for_sightings) has this.
+    #[serde(default, deserialize_with = "whole", skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub min_matched_peaks: Option<i64>,
     /// The answer is written within this time of the request's arrival, with the labs heard by then.
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "Option::is_none")]
     #[schema(default = 1000, minimum = 1, maximum = 60000)]
@@ -127,6 +131,9 @@ impl SearchRequest {
             return Err(Problem::bad_request("labs is empty; leave it out to search every lab"));
         }
         self.context_filter()?;
+        if self.is_for_sightings() {
+            self.check_for_sightings()?;
+        }
         let precursor = match (self.precursor_ppm, self.precursor_da) {
             (Some(_), Some(_)) => return Err(only_one_of("precursor_ppm", "precursor_da")),
             (ppm, da) => (within("precursor_ppm", ppm, 0.0..=100_000.0)?
@@ -236,7 +243,7 @@ fn whole<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<i64>, D::E
     whole.map(Some).ok_or_else(|| D::Error::custom(format!("{number} is not a whole number")))
 }
 
-fn within<T: PartialOrd + Debug>(
+pub(crate) fn within<T: PartialOrd + Debug>(
     field: &str,
     value: Option<T>,
     range: RangeInclusive<T>,

@@ -117,6 +117,7 @@ impl EarlierSearch {
             fragment_da,
             fragment_ppm,
             min_score: given.min_score.or(saved.min_score),
+            min_matched_peaks: given.min_matched_peaks,
             deadline_ms: given.deadline_ms.or(saved.deadline_ms),
             // The earlier choice of labs is in its coverage.
             labs: given.labs,

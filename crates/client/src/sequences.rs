@@ -156,7 +156,7 @@ impl SequenceRun {
     fn add(&mut self, answer: SequencesAnswer) {
         let SequencesAnswer { status, coverage, results, contacts, deposits } = answer;
         self.is_answered |= !coverage.covered.is_empty();
-        let blank = SpectrumResult { id: String::new(), hits: Vec::new() };
+        let blank = SpectrumResult::default();
         self.summary.add(&SearchAnswer {
             status,
             coverage,

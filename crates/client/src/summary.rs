@@ -86,8 +86,8 @@ impl RunSummary {
             self.status = Status::Partial;
         }
         self.contacts.extend(answer.contacts.clone());
-        self.spectra_with_hits +=
-            answer.results.iter().filter(|result| !result.hits.is_empty()).count();
+        let found = answer.results.iter().filter(|it| it.hits.len() + it.sightings.len() > 0);
+        self.spectra_with_hits += found.count();
     }
 
     fn add_coverage(&mut self, batch: &Coverage, spectra: usize) {

@@ -108,6 +108,9 @@ impl Reply {
         {
             revocations.retain(|one| one.revocation.level() <= version);
         }
+        if let Reply::DepositPage(page) = &mut self {
+            page.deposits.iter_mut().for_each(|record| record.fit_to_version(version));
+        }
         match self {
             Reply::News(news @ News { bars: Some(bars), .. }) if version >= net::Level::THIRD => {
                 Reply::NewsForLab(news, bars)

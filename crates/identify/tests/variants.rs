@@ -138,7 +138,7 @@ fn candidate_among(held: &[Hit], query: &QuerySpectrum, others: &str) -> Candida
     let (trial, spectra) = ShiftTrial::new(query, &parents, &options).unwrap();
     let search = |sent: &QuerySpectrum| {
         let hits = held.iter().filter(|it| (it.precursor_mz - sent.precursor_mz).abs() < 0.01);
-        SpectrumResult { id: String::new(), hits: hits.cloned().collect() }
+        SpectrumResult { hits: hits.cloned().collect(), ..Default::default() }
     };
     trial.judge(&Vec::from_iter(spectra.iter().map(search))).unwrap()
 }

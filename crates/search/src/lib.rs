@@ -36,7 +36,7 @@ pub use gateway::reads::{POLL, Read, Reads, Wanted};
 pub use gateway::selection::Selection;
 pub use gateway::view::{Batch, Member, Roster, View};
 pub use lab::access::{
-    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage,
+    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, SightingsFor, Usage,
     UsageOfFormat1,
 };
 pub use lab::leaf_link::{FrameActions, LeafLink, LogEntry};
@@ -64,6 +64,8 @@ pub use protocol::named::{Named, Word};
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;
 pub use protocol::retirements::Retirements;
+pub use protocol::sighting_options::{SCORE_STEP, SightingOptions};
+pub use protocol::sightings::Sighting;
 pub use protocol::{notice_frame, pieces, wire};
 pub use relay::HEARTBEAT;
 pub use tuning::Tuning;

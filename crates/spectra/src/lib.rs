@@ -6,6 +6,7 @@
 pub mod bins;
 mod history;
 mod hit;
+mod month;
 mod options;
 mod outline;
 mod packed;
@@ -19,6 +20,7 @@ mod usi;
 pub use bins::Bins;
 pub use history::{History, HistoryHash};
 pub use hit::{Hit, HitRef, LabId, TopK};
+pub use month::Month;
 pub use options::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
 pub use outline::{Outline, Summary};
 pub use packed::{MalformedQuery, PackedQuery};

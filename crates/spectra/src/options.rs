@@ -75,8 +75,12 @@ impl SearchOptions {
     pub fn is_standard(&self) -> bool {
         self.k <= 10
             && self.distinct == Distinct::Peptide
-            && [5.0, 10.0, 20.0].map(PrecursorTolerance::Ppm).contains(&self.precursor)
             && self.isotope_errors.iter().all(|error| (0..=2).contains(error))
+            && self.has_standard_tolerances()
+    }
+
+    pub fn has_standard_tolerances(&self) -> bool {
+        [5.0, 10.0, 20.0].map(PrecursorTolerance::Ppm).contains(&self.precursor)
             && ([0.02, 0.05, 0.5].map(FragmentTolerance::Da).contains(&self.fragment)
                 || self.fragment == FragmentTolerance::Ppm(20.0))
     }

@@ -59,7 +59,7 @@ fn record(covered: &[(&str, u32)], missing: &[&str]) -> Record {
         deposits: Default::default(),
         status: if missing.is_empty() { Status::Complete } else { Status::Partial },
         coverage,
-        results: vec![SpectrumResult { id: "q".into(), hits }],
+        results: vec![SpectrumResult { id: "q".into(), hits, ..Default::default() }],
         contacts: Default::default(),
     };
     let search = SentSearch {

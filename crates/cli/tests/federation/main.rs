@@ -22,5 +22,6 @@ mod real_data;
 mod refusals;
 mod routing;
 mod selection;
+mod sightings;
 mod slow_lab;
 mod variants;

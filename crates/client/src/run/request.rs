@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{QuerySpectrum, SearchAnswer, SearchRequest};
+use api::{QuerySpectrum, SearchAnswer, SearchRequest, SightingsAnswer};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use spectra::Spectrum;
@@ -34,7 +34,8 @@ pub struct Body {
 
 impl Request {
     pub fn url(&self) -> String {
-        format!("{}/v1/search", self.attempt.url)
+        let endpoint = if self.options.is_for_sightings() { "sightings" } else { "search" };
+        format!("{}/v1/{endpoint}", self.attempt.url)
     }
 
     /// Whether it needs the header [`api::NAMED_ONLY`].
@@ -68,7 +69,11 @@ impl Request {
     }
 
     pub fn answer_in(&self, reply: &Reply) -> Result<SearchAnswer, AttemptError> {
-        let answer: SearchAnswer = reply.read_by(&self.attempt.url, self.options.deadline())?;
+        let (url, deadline) = (&self.attempt.url, self.options.deadline());
+        let answer: SearchAnswer = match self.options.is_for_sightings() {
+            true => reply.read_by::<SightingsAnswer>(url, deadline)?.into(),
+            false => reply.read_by(url, deadline)?,
+        };
         if answer.results.len() != self.batch.queries().count() {
             let reason = "it did not return one result for each spectrum".to_owned();
             return Err(AttemptError::Unintelligible(reason));

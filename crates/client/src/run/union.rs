@@ -6,10 +6,10 @@
 
 use std::collections::HashSet;
 
-use api::{Coverage, Distinct, Hit, SearchAnswer, SearchRequest, Status};
+use api::{Coverage, Distinct, Hit, SearchAnswer, SearchRequest, Sighting, Status};
 
 pub(crate) fn unite(
-    earlier: SearchAnswer,
+    mut earlier: SearchAnswer,
     mut later: SearchAnswer,
     request: &SearchRequest,
 ) -> SearchAnswer {
@@ -17,6 +17,15 @@ pub(crate) fn unite(
         return later;
     }
     let coverage = &mut later.coverage;
+    for (result, before) in later.results.iter_mut().zip(&mut earlier.results) {
+        // Counts cannot be added up, so a lab's rows are those of the answer that covers more of it.
+        let had_more = |row: &Sighting| {
+            earlier.coverage.covered.get(&row.lab) > coverage.covered.get(&row.lab)
+        };
+        result.sightings.retain(|row| !had_more(row));
+        result.sightings.extend(before.sightings.drain(..).filter(had_more));
+        Sighting::sort(&mut result.sightings);
+    }
     for (lab, deposits) in earlier.coverage.covered {
         coverage.missing.remove(&lab);
         let known = coverage.covered.entry(lab).or_default();
@@ -71,7 +80,7 @@ pub fn merge_hits(hits: &mut Vec<Hit>, others: Vec<Hit>, request: &SearchRequest
 
 #[cfg(test)]
 mod tests {
-    use api::SpectrumResult;
+    use api::{BestMatch, SpectrumResult};
     use proptest::prelude::*;
 
     use super::*;
@@ -102,7 +111,25 @@ mod tests {
             hits.push(best.clone());
         }
         let status = if coverage.missing.is_empty() { Status::Complete } else { Status::Partial };
-        let results = vec![SpectrumResult { id: String::new(), hits }];
+        let row = |(lab, &through): (&String, &u32)| {
+            let own = library.iter().filter(|hit| hit.lab == *lab && hit.deposit <= through);
+            let Hit { score, deposit, index, .. } =
+                *own.clone().max_by(|one, other| one.score.total_cmp(&other.score))?;
+            let (lab, spectra, best) =
+                (lab.clone(), own.count() as u64, BestMatch { deposit, index });
+            Some(Sighting {
+                lab,
+                score,
+                peptide: None,
+                spectra,
+                deposits: 1,
+                first_deposited: None,
+                best,
+            })
+        };
+        let mut sightings = Vec::from_iter(coverage.covered.iter().filter_map(row));
+        Sighting::sort(&mut sightings);
+        let results = vec![SpectrumResult { id: String::new(), hits, sightings }];
         SearchAnswer {
             status,
             coverage,

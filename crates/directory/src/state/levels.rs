@@ -16,6 +16,11 @@ impl Command {
                 change: RecordsChange::ByLab(_, LabChange::Commit(..) | LabChange::TakeOver(..)),
                 ..
             } => Level::THIRD,
+            Command::ForLab { change: LabChange::Restore(lost, _), .. }
+            | Command::ChangeRecords {
+                change: RecordsChange::ByLab(_, LabChange::Restore(lost, _)),
+                ..
+            } if lost.deposits.iter().any(|it| it.reading.month.is_some()) => Level::THIRD,
             Command::RevokeAgain(all) => {
                 all.iter().map(Revocation::level).fold(Level::FIRST, u16::max)
             }

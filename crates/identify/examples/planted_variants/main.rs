@@ -88,7 +88,7 @@ fn main() {
         let (mut found, mut placed, mut related, mut unrelated, mut unlabelled) = (0, 0, 0, 0, 0);
         for (query, (trial, spectra)) in &trials {
             let result =
-                |it| SpectrumResult { id: String::new(), hits: search(it, &shift_options) };
+                |it| SpectrumResult { hits: search(it, &shift_options), ..Default::default() };
             let Some(it) = trial.judge(&Vec::from_iter(spectra.iter().map(result))) else {
                 continue;
             };

@@ -1,5 +1,6 @@
 //! The way in for searches.
 
+mod all_matches;
 mod cancel_check;
 mod indexed;
 mod ranking;

@@ -1,6 +1,6 @@
 //! The plain scan: every candidate gets its exact score, and nothing is skipped.
 
-use spectra::{Hit, SearchOptions, TopK, score};
+use spectra::{Hit, HitRef, Query, SearchOptions, TopK, score};
 
 use crate::search::cancel_check::CancelCheck;
 use crate::segment::Detail;
@@ -31,28 +31,39 @@ impl Reference {
         self.best.drain().for_each(drop);
         cancel_check.spend(1)?;
         let query = index_query.query.unpack();
-        let windows = self.windows.of(options, query.key, query.charge, snapshot.charges());
-        for (charge, keys) in windows {
-            for (segment, keys) in snapshot.segments_in(charge, &keys) {
-                for block in segment.blocks_in(charge, &keys) {
-                    cancel_check.spend(BLOCK_WORK)?;
-                    let offer = |spectrum: Stored<'_>| {
-                        if !scope.holds(spectrum.deposit) {
-                            return;
-                        }
-                        let found = score::cosine(&query.peaks, &spectrum.peaks, options.fragment);
-                        if found.millionths
-                            >= index_query.threshold.max(self.best.threshold(options))
-                        {
-                            self.best.offer(spectrum.hit(found).into(), options);
-                        }
-                    };
-                    segment
-                        .visit_block(block, &keys, Detail::WithPeaks, offer)
-                        .map_err(|_| Stopped)?;
-                }
+        let Reference { windows, best } = self;
+        score_candidates(snapshot, scope, options, &query, windows, cancel_check, |hit| {
+            if hit.score >= index_query.threshold.max(best.threshold(options)) {
+                best.offer(hit.into(), options);
             }
-        }
+        })?;
         Ok(self.best.drain())
     }
+}
+
+/// Visits each candidate in `scope` once, with its score.
+pub(super) fn score_candidates(
+    snapshot: &Snapshot,
+    scope: Scope<'_>,
+    options: &SearchOptions,
+    query: &Query,
+    windows: &mut Windows,
+    cancel_check: &mut CancelCheck<'_>,
+    mut visit: impl FnMut(HitRef<'_>),
+) -> Result<(), Stopped> {
+    for (charge, keys) in windows.of(options, query.key, query.charge, snapshot.charges()) {
+        for (segment, keys) in snapshot.segments_in(charge, &keys) {
+            for block in segment.blocks_in(charge, &keys) {
+                cancel_check.spend(BLOCK_WORK)?;
+                let score = |spectrum: Stored<'_>| {
+                    if scope.holds(spectrum.deposit) {
+                        let found = score::cosine(&query.peaks, &spectrum.peaks, options.fragment);
+                        visit(spectrum.hit(found));
+                    }
+                };
+                segment.visit_block(block, &keys, Detail::WithPeaks, score).map_err(|_| Stopped)?;
+            }
+        }
+    }
+    Ok(())
 }

@@ -1,16 +1,15 @@
 //! `GET` and `PATCH /v1/policy`, for the lab's curators.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{BlockSpread, LabPolicy, PolicyChange, PolicyVersion, Problem};
+use api::{BlockSpread, LabPolicy, PolicyChange, PolicyVersion, Problem, Sightings};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use compact_str::CompactString;
-use search::{Permission, PolicyEdit};
+use search::{Permission, PolicyEdit, SightingsFor};
 
 use super::context::CuratorApi;
 use crate::machine::{Refusal, Request, Response};
@@ -124,15 +123,18 @@ fn needs_version() -> Problem {
 }
 
 fn describe(api: &CuratorApi, unreached_nodes: Vec<String>) -> LabPolicy {
-    let listed = |entries: &BTreeMap<CompactString, Permission>| {
-        entries.iter().map(|(name, given)| (name.to_string(), to_api(*given))).collect()
-    };
+    let listed = |(name, given): (&CompactString, &Permission)| (name.to_string(), to_api(*given));
     let lost_changes = api.driver.status().borrow().has_lost_policy;
     api.access.with(|access| LabPolicy {
         lab: api.lab.clone(),
         everyone: to_api(access.policy.everyone),
-        groups: listed(&access.policy.groups),
-        researchers: listed(&access.policy.researchers),
+        groups: access.policy.real_groups().map(listed).collect(),
+        researchers: access.policy.researchers.iter().map(listed).collect(),
+        sightings: match access.policy.sightings().unwrap_or_default() {
+            SightingsFor::Nobody => Sightings::Off,
+            SightingsFor::Trusted => Sightings::Trusted,
+            SightingsFor::Everyone => Sightings::Everyone,
+        },
         daily_budget: access.budgets.limit,
         unreached_nodes,
         unrecorded: false,
@@ -161,12 +163,18 @@ fn to_edit(change: PolicyChange) -> Result<PolicyEdit, Problem> {
         })?;
         Ok((name.into(), permission.map(from_api)))
     };
+    let sightings = change.sightings.map(|chosen| match chosen {
+        Sightings::Off => SightingsFor::Nobody,
+        Sightings::Trusted => SightingsFor::Trusted,
+        Sightings::Everyone => SightingsFor::Everyone,
+    });
+    let groups = change.groups.into_iter().map(entry).chain(sightings.map(|it| Ok(it.as_entry())));
     // A change that names no version knows of no decision, and so can loosen none.
     let known = change.based_on.unwrap_or_default().0.into_iter();
     Ok(PolicyEdit {
         everyone: change.everyone.map(from_api),
         daily_budget: change.daily_budget.map(|budget| budget.min(MAX_BUDGET)),
-        groups: change.groups.into_iter().map(entry).collect::<Result<_, Problem>>()?,
+        groups: groups.collect::<Result<_, Problem>>()?,
         researchers: change.researchers.into_iter().map(entry).collect::<Result<_, Problem>>()?,
         based_on: Some(search::PolicyVersion(
             known.map(|(author, n)| (author.into(), n)).collect(),

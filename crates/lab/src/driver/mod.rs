@@ -13,7 +13,7 @@ use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
 use search::{EraId, Lease, Retirements};
-use spectra::HistoryHash;
+use spectra::{HistoryHash, Month};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::effects::losses_on_record;
@@ -44,6 +44,7 @@ pub struct Searchable {
     /// The node knows of a change of policy that it lacks, or has not found out yet.
     pub may_lack_policy: bool,
     pub contexts: Arc<ContextTable>,
+    pub months: Arc<Vec<Option<Month>>>,
 }
 
 impl Searchable {
@@ -59,6 +60,7 @@ impl Searchable {
             retired_at_least,
             health,
             contexts,
+            months,
             ..
         } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
@@ -74,6 +76,7 @@ impl Searchable {
             is_catching_up,
             may_lack_policy,
             contexts,
+            months,
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use directory::{Era, RecordedDeposit, SealedName, VOLUME, extend_running_hash};
 use library::Digest;
-use spectra::{History, HistoryHash};
+use spectra::{History, HistoryHash, Month};
 
 use super::agreements::{Agreement, Agreements};
 use super::checked_readings::CheckedReadings;
@@ -38,6 +38,8 @@ pub struct Ledger {
     records: Vec<(RecordedDeposit, [u8; 32])>,
     /// Those hashes as pins name them, which searches share.
     hashes: Arc<Vec<HistoryHash>>,
+    /// The records' dates, likewise.
+    months: Arc<Vec<Option<Month>>>,
     numbers: HashMap<Digest, u32>,
     /// The directory is known to have published so many of the records. Only the tip saves that.
     published: u32,
@@ -173,14 +175,13 @@ impl Ledger {
         let (digest, version) = (record.digest, record.name.context_version());
         match self.number_of(&record.digest) {
             Some(_) if !self.has_record(&record) => return false,
-            // The file has no names, so they come later.
-            Some(_) if record.name.0.is_empty() => {}
-            Some(number) => self.records[number as usize - 1].0 = record,
+            Some(number) => self.amend(number as usize - 1, record),
             None if record.number == self.count() + 1 => {
                 let hash = extend_running_hash(&self.running_hash(), &record.digest);
                 self.numbers.insert(record.digest, record.number);
                 self.unsaved.push(Fact::Recorded(record.clone()));
                 Arc::make_mut(&mut self.hashes).push(History::shorten(&hash));
+                Arc::make_mut(&mut self.months).push(record.reading.month);
                 self.contexts.note_number(&digest, record.number);
                 self.records.push((record, hash));
             }
@@ -188,6 +189,21 @@ impl Ledger {
         }
         version.into_iter().for_each(|version| self.contexts.expect(digest, version));
         true
+    }
+
+    /// A file that was recorded again after a restore may have two dates, and keeps the earlier.
+    fn amend(&mut self, place: usize, mut record: RecordedDeposit) {
+        let held = &mut self.records[place].0;
+        record.reading.month = held.reading.month.into_iter().chain(record.reading.month).min();
+        if held.reading.month != record.reading.month {
+            held.reading.month = record.reading.month;
+            (Arc::make_mut(&mut self.months)[place], self.needs_rewrite) =
+                (held.reading.month, true);
+        }
+        // The file has no names, so they come later.
+        if !record.name.0.is_empty() {
+            *held = record;
+        }
     }
 
     /// Takes the name of a record that the ledger has, unless it was withdrawn.
@@ -219,6 +235,7 @@ impl Ledger {
         self.checked.truncate(count);
         self.contexts.truncate(count, &dropped);
         Arc::make_mut(&mut self.hashes).truncate(count as usize);
+        Arc::make_mut(&mut self.months).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
         dropped
     }
@@ -400,6 +417,10 @@ impl Ledger {
         &self.hashes
     }
 
+    pub fn months(&self) -> &Arc<Vec<Option<Month>>> {
+        &self.months
+    }
+
     /// The running hash of the first `count` records, if there are so many.
     pub fn running_hash_at(&self, count: u32) -> Option<[u8; 32]> {
         let Some(place) = count.checked_sub(1) else { return Some([0; 32]) };
@@ -487,6 +508,21 @@ mod tests {
         for refused in [other_bytes, other_reading, other_number, record(0), record(3)] {
             assert!(!ledger.append(refused));
         }
+    }
+
+    #[test]
+    fn a_record_keeps_the_earliest_date_that_it_has_come_with() {
+        let dated = |month| {
+            let mut record = record(1);
+            record.reading.month = Month::new(2026, month);
+            record
+        };
+        let mut ledger = Ledger::default();
+        for record in [record(1), dated(12), dated(11), record(1), dated(12)] {
+            assert!(ledger.append(record));
+        }
+        let read = Ledger::from_facts(ledger.take_unsaved().0, true);
+        assert!([ledger, read].iter().all(|it| it.months()[..] == [Month::new(2026, 11)]));
     }
 
     #[test]

@@ -17,6 +17,8 @@ pub struct SearchStatus {
     pub through: u32,
     /// For each record in the ledger, the hash up to it.
     pub hashes: Arc<Vec<HistoryHash>>,
+    /// And its date.
+    pub months: Arc<Vec<Option<spectra::Month>>>,
     /// The era of the directory in which these numbers mean the same, if that is known.
     pub era: Option<EraId>,
     /// In order of retirement.

@@ -210,6 +210,7 @@ impl Upkeep {
         SearchStatus {
             through: if self.may_search(services) { inventory.through() } else { 0 },
             hashes: inventory.ledger().hashes().clone(),
+            months: inventory.ledger().months().clone(),
             era: era_of(services),
             retired: retired.clone(),
             hinted: retired.len() - self.noticed.all().len(),

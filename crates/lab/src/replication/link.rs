@@ -126,7 +126,10 @@ impl PeerLink {
         self.sender.version()
     }
 
-    pub async fn send(&self, message: Message) -> Result<(), LinkError> {
+    pub async fn send(&self, mut message: Message) -> Result<(), LinkError> {
+        if let Message::Compare(own, ..) = &mut message {
+            own.records.iter_mut().for_each(|record| record.fit_to_version(self.version()));
+        }
         let sent = timeout(CHUNK_TIMEOUT, self.sender.send(message.encode())).await;
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)
     }

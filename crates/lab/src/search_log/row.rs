@@ -97,7 +97,7 @@ impl Row {
     pub fn of_decline(time: u64, decline: Decline) -> Row {
         let mut row = Row::at(time);
         match decline {
-            Decline::Access => row.declined.access = 1,
+            Decline::Access | Decline::Sightings => row.declined.access = 1,
             Decline::Options => row.declined.options = 1,
             Decline::Budget => row.declined.budget = 1,
         }
@@ -165,7 +165,8 @@ impl Options {
             (*floor != usual.floor, format!("min_score={}", f64::from(*floor) / 1e6)),
             (self.has_as_of, "as_of".to_owned()),
             (self.has_after, "after".to_owned()),
-            (self.is_lookup, "lookup".to_owned()),
+            // Only a look-up of spectra has a floor.
+            (self.is_lookup, if *floor == usual.floor { "lookup" } else { "sightings" }.to_owned()),
         ];
         let given: Vec<_> =
             all.into_iter().filter_map(|(differs, text)| differs.then_some(text)).collect();

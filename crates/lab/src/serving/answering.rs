@@ -154,6 +154,7 @@ impl Answerer {
         let context = JobContext {
             snapshot: searchable.snapshot,
             contexts: searchable.contexts,
+            months: searchable.months,
             retired: searchable.retired,
             replies: replies.clone(),
             notices: Arc::new(move |notices| for_notices.send_or_close(wire::encode_up(notices))),

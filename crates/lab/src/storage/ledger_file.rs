@@ -14,7 +14,7 @@ use anyhow::Context;
 use context::DepositContext;
 use directory::{ContextVersion, Era, Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex, short_from_hex};
-use spectra::{LabId, Provenance, Revision};
+use spectra::{LabId, Month, Provenance, Revision};
 
 use crate::machine::{Agreement, Fact, Mark, VersionedContext};
 use crate::synced_file;
@@ -101,7 +101,8 @@ fn lines(facts: &[Fact]) -> String {
             Fact::Joined => "joined".to_owned(),
             Fact::Recorded(RecordedDeposit { number, digest, reading, .. }) => {
                 let provenance = words_of(reading.provenance);
-                format!("deposit {number} {} {}{provenance}", hex(digest), reading.spectra())
+                let month = reading.month.map(|it| format!(" month={it}")).unwrap_or_default();
+                format!("deposit {number} {} {}{provenance}{month}", hex(digest), reading.spectra())
             }
             Fact::Agreed(Agreement { era, earlier, through }) => {
                 let eras = [era].into_iter().chain(earlier).map(|it| format!(" {:x}", it.number()));
@@ -134,7 +135,7 @@ fn parse(line: &str) -> Option<Fact> {
             number: number.parse().ok()?,
             digest: digest_of(digest)?,
             name: SealedName::default(),
-            reading: Reading::new(spectra.parse::<u32>().ok()?.into(), provenance_in(words)?),
+            reading: reading_in(spectra.parse().ok()?, words)?,
         }),
         ["agreed", through, era, ref earlier @ ..] => Fact::Agreed(Agreement {
             era: era_of(era)?,
@@ -174,8 +175,9 @@ fn words_of(provenance: Provenance) -> String {
     words
 }
 
-fn provenance_in(words: &[&str]) -> Option<Provenance> {
-    let mut provenance = Provenance::of(Revision::FIRST);
+fn reading_in(spectra: u32, words: &[&str]) -> Option<Reading> {
+    let mut reading = Reading::new(spectra.into(), Provenance::of(Revision::FIRST));
+    let provenance = &mut reading.provenance;
     for word in words {
         match word.split_once('=').unwrap_or((word, "")) {
             ("corrected", "") => provenance.revision = Revision::SECOND,
@@ -183,10 +185,11 @@ fn provenance_in(words: &[&str]) -> Option<Provenance> {
             ("entries", digits) => provenance.entries = Some(short_from_hex(digits)?),
             ("converted", digits) => provenance.converted = Some(short_from_hex(digits)?),
             ("replaces", digits) => provenance.replaces = Some(short_from_hex(digits)?),
+            ("month", month) => reading.month = Some(Month::parse(month)?),
             _ => return None,
         }
     }
-    Some(provenance)
+    Some(reading)
 }
 
 #[cfg(test)]
@@ -249,7 +252,7 @@ mod tests {
             number: 1,
             digest: [7; 32],
             name,
-            reading: Reading::new(9, provenance),
+            reading: Reading::new(9, provenance).dated(Month::new(2026, 11)),
         });
         let earlier = vec![Era::numbered(0), Era::numbered(u64::MAX)];
         let agreed = Fact::Agreed(Agreement { era: Era::numbered(11), earlier, through: 1 });

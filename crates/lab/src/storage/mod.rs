@@ -123,10 +123,12 @@ impl Storage {
         }
     }
 
-    /// What the directory is told of a file.
+    /// What the directory is told of a file, if that is deposited today.
     pub fn describe(&self, digest: Digest, manifest: Manifest) -> NewDeposit {
         let Manifest { name, spectra, bins, provenance, .. } = manifest;
-        let reading = Reading::new(spectra, provenance);
+        let today = time::UtcDateTime::now();
+        let month = spectra::Month::new(today.year(), today.month().into());
+        let reading = Reading::new(spectra, provenance).dated(month);
         NewDeposit { digest, name: self.names.seal(&digest, &name), reading, bins }
     }
 

@@ -104,19 +104,23 @@ impl<'a, Members: Iterator<Item = &'a Member> + Clone> Serialize for Counts<Memb
     }
 }
 
-fn declined(answer: &Answer) -> Vec<Declined> {
+/// Puts into words why these labs have declined.
+type Wording = fn(DeclineCause, BTreeSet<String>) -> Declined;
+
+fn declined(answer: &Answer, wording: Wording) -> Vec<Declined> {
     let mut labs_by_cause = BTreeMap::<_, BTreeSet<_>>::new();
     for (&rank, reason) in &answer.missing {
         let cause = match reason {
             Reason::Declined(Decline::Access) => DeclineCause::Access,
             Reason::Declined(Decline::Options) => DeclineCause::Options,
             Reason::Declined(Decline::Budget) => DeclineCause::Budget,
+            Reason::Declined(Decline::Sightings) => DeclineCause::Sightings,
             _ => continue,
         };
         let name = answer.roster[usize::from(rank)].name.to_string();
         labs_by_cause.entry(cause).or_default().insert(name);
     }
-    labs_by_cause.into_iter().map(|(cause, labs)| Declined::new(cause, labs)).collect()
+    labs_by_cause.into_iter().map(|(cause, labs)| wording(cause, labs)).collect()
 }
 
 fn coverage(
@@ -138,7 +142,7 @@ fn coverage(
         retired: listed,
         retired_omitted: omitted,
         stale_members: view.is_stale,
-        declined: declined(answer),
+        declined: declined(answer, Declined::new),
         nameless: answer.nameless.iter().map(|&rank| member(rank).name.to_string()).collect(),
     }
 }
@@ -162,7 +166,17 @@ fn contacts(answer: &Answer, with_results: impl Iterator<Item = u16>) -> BTreeMa
 
 /// `findings` has the answer's other fields.
 pub fn lookup_to_json(answer: &Answer, findings: impl Serialize, view: ViewFacts) -> Vec<u8> {
-    let (status, coverage) = (status(answer, view), coverage(answer, view));
+    counts_to_json(answer, findings, view, Declined::new)
+}
+
+pub fn counts_to_json(
+    answer: &Answer,
+    findings: impl Serialize,
+    view: ViewFacts,
+    wording: Wording,
+) -> Vec<u8> {
+    let status = status(answer, view);
+    let coverage = Coverage { declined: declined(answer, wording), ..coverage(answer, view) };
     let contacts = contacts(answer, answer.counts.keys().copied());
     serde_json::to_vec(&LookupAnswer {
         status,
@@ -210,7 +224,7 @@ pub fn to_json(answer: &Answer, ids: &[String], view: ViewFacts) -> Vec<u8> {
 /// What [`to_json`] writes, for an endpoint that has more to do with it.
 pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::SearchAnswer {
     let mut results =
-        Vec::from_iter(ids.into_iter().map(|id| api::SpectrumResult { id, hits: Vec::new() }));
+        Vec::from_iter(ids.into_iter().map(|id| api::SpectrumResult { id, ..Default::default() }));
     for (number, hit) in answer.hits.iter() {
         if let Some(result) = results.get_mut(usize::from(number)) {
             result.hits.push(api_hit(hit, answer));

@@ -216,13 +216,13 @@ fn work_of<'a>(sequences: impl IntoIterator<Item = &'a String>) -> Work {
     Work::Sequences(keys.into())
 }
 
-fn has_lost_contexts(answer: &Answer) -> bool {
+pub(super) fn has_lost_contexts(answer: &Answer) -> bool {
     let mut sizes = answer.counts.values().map(|count| count.by_context.byte_count());
     sizes.clone().sum::<usize>() + ByContext::MAX_BYTES > ByContext::MAX_BYTES_OF_ANSWER
         && sizes.any(|bytes| bytes == 0)
 }
 
-fn work_to_write(answer: &Answer) -> usize {
+pub(super) fn work_to_write(answer: &Answer) -> usize {
     answer.counts.values().map(|count| count.byte_count() * WORK_PER_FORM_BYTE).sum()
 }
 

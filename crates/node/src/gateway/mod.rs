@@ -28,6 +28,7 @@ mod retired;
 mod roll_call;
 mod search_endpoint;
 mod selection;
+mod sightings_endpoint;
 mod top_hit_counts;
 mod waiters;
 mod warming_up;
@@ -164,6 +165,7 @@ pub async fn run(
     });
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
+        .route("/v1/sightings", post(sightings_endpoint::answer))
         .route("/v1/identify", post(identify_endpoints::identify))
         .route("/v1/q-values", post(identify_endpoints::q_values))
         .route("/v1/peptides", get(lookup_endpoints::one).post(lookup_endpoints::many))

@@ -72,11 +72,11 @@ impl ResourceShares {
         batch: &Batch,
         taken_back: &CancellationToken,
     ) -> Result<Claim, Problem> {
+        let search_cost = search::batch_cost(&batch.params.options, batch.packed.len());
         let cost = match batch.params.work {
             Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks => search::LOOKUP_COST,
-            Work::Search | Work::LeaseRefresh => {
-                search::batch_cost(&batch.params.options, batch.packed.len())
-            }
+            Work::Sightings(_) => search_cost.max(search::LOOKUP_COST),
+            Work::Search | Work::LeaseRefresh => search_cost,
         };
         let parts = cost * PARTS_OF_A_BATCH as f64;
         let mut claim = self.costly.claim(researcher, taken_back);

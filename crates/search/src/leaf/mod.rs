@@ -30,7 +30,7 @@ use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
 use crate::tuning::{earlier, ms};
 use crate::{
-    Backlog, Count, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work,
+    Backlog, Count, Down, Outcome, Pin, Reason, Reply, Route, ShedCounts, Tuning, Up, Work,
     relative_cost,
 };
 
@@ -235,7 +235,7 @@ impl Tier for Leaf {
         link.note_word(reply.id, now);
         link.shedder.handle_reply(reply.id, now);
         link.pings.handle_reply(now);
-        let Some(Fanout { packed, params, .. }) = fanout else { return Ok(()) };
+        let Some(fanout @ Fanout { packed, params, .. }) = fanout else { return Ok(()) };
         // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
         if reply.outcomes.len() > 1
             || reply.named.len() > reply.outcomes.len()
@@ -243,7 +243,16 @@ impl Tier for Leaf {
         {
             return Err(Violation);
         }
-        let could_be_counted = |(_, count): &(u16, Count)| match &params.work {
+        let could_be_counted = |(lab, count): &(u16, Count)| match &params.work {
+            Work::Sightings(_) => fanout.place_of(*lab).is_some_and(|place| {
+                let pin = fanout.slots[place].target.pin;
+                let deposits = reply.searched_through(*lab, pin.deposits, params.as_of);
+                count.could_be_sightings(
+                    packed.len(),
+                    params.options.floor,
+                    Pin { deposits, ..pin },
+                )
+            }),
             Work::Sequences(sequences) => count.could_be_of(sequences),
             _ => count.forms.byte_count() == 0,
         };

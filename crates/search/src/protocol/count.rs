@@ -15,13 +15,13 @@ pub struct Count {
     /// for a context may have been corrected between two counts.
     pub through: u32,
     pub spectra: u64,
-    /// Only for a look-up of sequences: which peptides those spectra are of.
+    /// For a look-up of sequences: which peptides those spectra are of. For sightings: the rows.
     pub forms: Forms,
     /// Only if the batch asks for contexts.
     pub by_context: ByContext,
 }
 
-/// Peptides with their counts of spectra, as bytes that the tiers pass on unread.
+/// Peptides with their counts of spectra, or [`Sighting`](crate::Sighting)s, as bytes that the tiers pass on unread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Forms(Vec<u8>);
 
@@ -34,11 +34,9 @@ impl From<u64> for Count {
 impl Count {
     /// `forms` are in order of peptide.
     pub fn of_forms<'a>(forms: impl IntoIterator<Item = (&'a [u8], u64)>) -> Count {
-        forms.into_iter().fold(Count::default(), |Count { spectra, forms, .. }, form| Count {
-            spectra: spectra + form.1,
-            forms: Forms(postcard::to_extend(&form, forms.0).expect("a form has a known length")),
-            ..Count::default()
-        })
+        let mut spectra = 0;
+        let forms = Forms::of_rows(forms.into_iter().inspect(|form| spectra += form.1));
+        Count { spectra, forms, ..Count::default() }
     }
 
     pub fn byte_count(&self) -> usize {
@@ -47,20 +45,21 @@ impl Count {
 
     /// Whether a lab could have counted this. `sequences` are sorted.
     pub(crate) fn could_be_of(&self, sequences: &[SequenceKey]) -> bool {
-        let (mut rest, mut left, mut last) = (&self.forms.0[..], self.spectra, "");
-        while let Some((peptide, spectra)) = take_form(&mut rest) {
-            let is_plausible = last < peptide
-                && (1..=left).contains(&spectra)
-                && peptide.len() <= Entry::MAX_PEPTIDE_BYTES
-                && !peptide.contains(|letter: char| letter.is_ascii_control())
-                && sequences.binary_search(&SequenceKey::of(peptide.as_bytes())).is_ok();
-            if !is_plausible {
-                return false;
-            }
-            (left, last) = (left - spectra, peptide);
-        }
-        left == 0 && rest.is_empty()
+        let (mut left, mut last) = (self.spectra, "");
+        let is_plausible = |(peptide, spectra)| {
+            std::mem::replace(&mut last, peptide) < peptide
+                && spectra > 0
+                && could_be_a_peptide(peptide)
+                && sequences.binary_search(&SequenceKey::of(peptide.as_bytes())).is_ok()
+                && left.checked_sub(spectra).map(|rest| left = rest).is_some()
+        };
+        self.forms.has_only::<(&str, u64)>(is_plausible) && left == 0
     }
+}
+
+pub(super) fn could_be_a_peptide(text: &str) -> bool {
+    (1..=Entry::MAX_PEPTIDE_BYTES).contains(&text.len())
+        && !text.contains(|letter: char| letter.is_ascii_control())
 }
 
 impl Forms {
@@ -70,8 +69,26 @@ impl Forms {
     pub const MAX_BYTES_OF_ANSWER: usize = 16 << 20;
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.rows()
+    }
+
+    pub(super) fn of_rows(rows: impl Iterator<Item = impl Serialize>) -> Forms {
+        let append = |bytes, row| postcard::to_extend(&row, bytes).expect("it has a known length");
+        Forms(rows.fold(Vec::new(), append))
+    }
+
+    pub(super) fn rows<'a, Row: Deserialize<'a>>(&'a self) -> impl Iterator<Item = Row> {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || take_form(&mut rest))
+        std::iter::from_fn(move || take_row(&mut rest))
+    }
+
+    /// Whether it is whole rows, each of which passes.
+    pub(super) fn has_only<'a, Row: Deserialize<'a>>(
+        &'a self,
+        passes: impl FnMut(Row) -> bool,
+    ) -> bool {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(|| take_row(&mut rest)).all(passes) && rest.is_empty()
     }
 
     pub fn byte_count(&self) -> usize {
@@ -83,10 +100,10 @@ pub(crate) fn form_bytes(counts: &[(u16, Count)]) -> usize {
     counts.iter().map(|(_, count)| count.byte_count()).sum()
 }
 
-fn take_form<'a>(bytes: &mut &'a [u8]) -> Option<(&'a str, u64)> {
-    let (form, rest) = postcard::take_from_bytes(bytes).ok()?;
+fn take_row<'a, Row: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<Row> {
+    let (row, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = rest;
-    Some(form)
+    Some(row)
 }
 
 impl Serialize for Forms {

@@ -11,7 +11,7 @@ use spectra::{History, LabId, Outline, SearchOptions, SequenceKey};
 
 use crate::{
     Backlog, CatchUpHint, Count, EraId, Hits, Named, PeaksFetch, PeaksReply, Priority, QuerySubset,
-    Word, is_costly,
+    SightingOptions, Word, is_costly,
 };
 
 /// Ordinals are 16 bits wide.
@@ -219,12 +219,18 @@ pub enum Work {
     /// Which deposits the batch's filter keeps. It travels as a look-up of one peptide does, and a lab
     /// gives a hash of their numbers in place of its count of spectra.
     FilterMarks,
+    /// How often each lab has seen each query entry. It is a look-up of spectra: every lab gets all
+    /// entries, so no bin or ceiling needs to know what sightings cover. Since level 17.
+    Sightings(SightingOptions),
 }
 
 impl Work {
     /// Whether the labs reply with counts, and not with hits.
     pub fn is_lookup(&self) -> bool {
-        matches!(self, Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks)
+        matches!(
+            self,
+            Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks | Work::Sightings(_)
+        )
     }
 
     /// Empty for any other work.
@@ -268,7 +274,11 @@ impl BatchParams {
     /// The latest level that has brought one of the batch's options. Nothing if all releases have
     /// them. A gateway takes the batch only at that level, and no lab below it is asked.
     pub fn level(&self) -> Option<u16> {
-        (self.work == Work::FilterMarks).then_some(16)
+        match self.work {
+            Work::FilterMarks => Some(16),
+            Work::Sightings(_) => Some(17),
+            _ => None,
+        }
     }
 
     /// Whether the pins are from a read of the directory that began after the batch came.
@@ -417,6 +427,8 @@ pub enum Decline {
     Options,
     /// The batch does not fit in what is left of the researcher's daily budget.
     Budget,
+    /// The lab shows this researcher no sightings. Only such a request gets this.
+    Sightings,
 }
 
 impl fmt::Display for Reason {

@@ -18,4 +18,6 @@ pub mod pieces;
 pub(crate) mod queue_delay;
 pub(crate) mod reply_words;
 pub(crate) mod retirements;
+pub(crate) mod sighting_options;
+pub(crate) mod sightings;
 pub mod wire;

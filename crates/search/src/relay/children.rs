@@ -243,7 +243,8 @@ impl<Link> Children<Link> {
     /// since this node started may block anyone. A gateway's own question is always for the lab itself.
     pub fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {
         match self.guards.get(&lab) {
-            _ if params.work == Work::LeaseRefresh => true,
+            // No tier knows who gets a lab's sightings.
+            _ if matches!(params.work, Work::LeaseRefresh | Work::Sightings(_)) => true,
             Some(GuardedSearches::None) => false,
             Some(GuardedSearches::NonStandard) => !params.options.is_standard(),
             None | Some(GuardedSearches::Any) => true,

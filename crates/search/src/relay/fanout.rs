@@ -97,7 +97,7 @@ impl Fanout {
         !self.params.is_costly() && !self.packed.is_empty()
     }
 
-    fn place_of(&self, ordinal: u16) -> Option<usize> {
+    pub fn place_of(&self, ordinal: u16) -> Option<usize> {
         self.ordinals.binary_search(&ordinal).ok()
     }
 

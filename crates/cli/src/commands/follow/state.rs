@@ -195,7 +195,7 @@ impl Progress {
         for (hits, rivals) in all.iter_mut().zip(&self.rivals) {
             client::merge_hits(hits, rivals.clone(), request);
         }
-        all.into_iter().map(|hits| SpectrumResult { id: String::new(), hits }).collect()
+        all.into_iter().map(|hits| SpectrumResult { hits, ..Default::default() }).collect()
     }
 
     /// Takes the hits out of the answer about the deposits after `searched`.

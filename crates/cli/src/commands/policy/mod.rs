@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use api::{BlockSpread, LabPolicy, Permission, PolicyChange};
+use api::{BlockSpread, LabPolicy, Permission, PolicyChange, Sightings};
 
 use crate::depositor::LabChoice;
 
@@ -55,6 +55,11 @@ enum Task {
     Remove(Who),
     /// Set how many spectra a researcher who is not trusted may send the lab in a day.
     Budget { spectra: u64 },
+    /// Set which of the researchers that the lab answers get its sightings.
+    Sightings {
+        #[arg(value_name = "WHO", value_parser = ["everyone", "trusted", "off"])]
+        who: String,
+    },
     /// Answer again, although changes of the policy were lost. Give those again first.
     AcceptLoss,
 }
@@ -102,6 +107,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::Budget { spectra } => {
             Some(PolicyChange { daily_budget: Some(spectra), ..Default::default() })
+        }
+        Task::Sightings { who } => {
+            let sightings = Some(serde_json::from_value(who.into())?);
+            Some(PolicyChange { sightings, ..Default::default() })
         }
     };
     let (runtime, lab) = arguments.lab.connect()?;
@@ -191,4 +200,10 @@ fn print(policy: &LabPolicy) {
     let has_entries = !researchers.is_empty() || !groups.is_empty();
     line(if has_entries { "everyone else" } else { "everyone" }, everyone);
     println!("The budget is {daily_budget} spectra a day for each researcher.");
+    let shown_to = match policy.sightings {
+        Sightings::Everyone => "everyone who may search",
+        Sightings::Trusted => "trusted researchers only",
+        Sightings::Off => "nobody",
+    };
+    println!("Sightings are shown to {shown_to}.");
 }

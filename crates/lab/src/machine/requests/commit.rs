@@ -211,6 +211,13 @@ impl Commit {
             }
         }
         self.check_chain(services, turn)?;
+        // Nobody knows when a file came that is adopted, and a node of level 16 would drop the date.
+        if !self.wants_receipt
+            || !services.has_commits()
+            || services.peers.has_one_of_earlier_release()
+        {
+            self.submission.deposit.reading.month = None;
+        }
         let (deposit, condition) =
             (self.submission.deposit.clone(), self.submission.condition(services)?);
         self.carried = self.submission.context_to_record(services)?;

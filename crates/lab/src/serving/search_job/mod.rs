@@ -3,6 +3,7 @@
 mod claiming;
 mod giving_way;
 mod lookup;
+mod sightings;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,9 +15,9 @@ use context::ContextTable;
 use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
 use search::{
-    Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, relative_cost,
+    Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, Work, relative_cost,
 };
-use spectra::{HitRef, SearchOptions, is_public_usi};
+use spectra::{HitRef, Month, SearchOptions, is_public_usi};
 
 use super::cancellation::Cancellations;
 use super::capacity_report::Effort;
@@ -37,6 +38,8 @@ pub struct JobContext {
     /// A pin says how many of them to leave out.
     pub retired: Retirements,
     pub contexts: Arc<ContextTable>,
+    /// Each deposit's date, from the first on.
+    pub months: Arc<Vec<Option<Month>>>,
     pub replies: Replies,
     pub notices: Notices,
     pub long_replies: Arc<LongReplies>,
@@ -93,6 +96,8 @@ struct Progress {
     entries_done: usize,
     /// The hits of each finished part.
     found: Vec<MixedHits>,
+    /// Or else their sightings.
+    tallies: Vec<sightings::Tally>,
     /// The requests of which an entry was not searched in time.
     too_late: BTreeSet<u32>,
     /// Only a costly job that was queued has this.
@@ -252,6 +257,17 @@ impl SearchJob {
             Scope { after: pin.after, through: pin.deposits, without, only: kept.as_deref() };
         if scope.only.is_some_and(<[_]>::is_empty) {
             entries.clear();
+        }
+        if let Work::Sightings(own) = self.requests[0].params.work {
+            let (numbers, keep_going) =
+                (owners.iter().map(|it| it.2), || may_go_on(Instant::now()));
+            let found = self.tally(searcher, (scope, own), &entries, numbers, &mut { keep_going });
+            if found.is_err() && is_out_of_time(Instant::now()) {
+                return Err(Unfinished::OutOfTime);
+            }
+            let has_left_out_none = owners.len() == part.len();
+            self.keep_tallies(part, found.ok().filter(|_| has_left_out_none));
+            return Ok(());
         }
         if self.requests[0].params.work.is_lookup() {
             let keep_going = || may_go_on(Instant::now());

@@ -7,9 +7,9 @@ mod recent_batches;
 
 pub use budget::{Budgets, Usage, UsageOfFormat1};
 pub use decisions::{Decisions, PolicyEdit, PolicyVersion};
-pub use policy::{Permission, Policy};
+pub use policy::{Permission, Policy, SightingsFor};
 
-use crate::{BatchParams, Decline, PeaksFetch};
+use crate::{BatchParams, Decline, PeaksFetch, Work};
 
 /// All that one node of a lab needs in order to decide whether it answers.
 pub struct Access {
@@ -20,11 +20,16 @@ pub struct Access {
 impl Access {
     /// Whether the researcher may make such a search at all. If so, whether it costs budget.
     pub(crate) fn check(&self, params: &BatchParams) -> Result<bool, Decline> {
-        match self.policy.permission(&params.researcher, &params.groups) {
-            Permission::Trusted => Ok(false),
-            Permission::Standard if params.options.is_standard() => Ok(true),
-            Permission::Standard => Err(Decline::Options),
-            Permission::Blocked => Err(Decline::Access),
+        let permission = self.policy.permission(&params.researcher, &params.groups);
+        let is_shown = || self.policy.sightings().unwrap_or_default().includes(permission);
+        match (permission, &params.work) {
+            (Permission::Blocked, _) => Err(Decline::Access),
+            (_, Work::Sightings(_)) if !is_shown() => Err(Decline::Sightings),
+            (Permission::Trusted, _) => Ok(false),
+            (_, Work::Sightings(own)) if own.is_standard(&params.options) => Ok(true),
+            (_, Work::Sightings(_)) => Err(Decline::Options),
+            _ if params.options.is_standard() => Ok(true),
+            _ => Err(Decline::Options),
         }
     }
 

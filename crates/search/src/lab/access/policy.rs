@@ -20,6 +20,40 @@ pub enum Permission {
     Trusted,
 }
 
+/// Which of the researchers that a lab answers get its sightings.
+///
+/// The choice is kept as the entry of a group that cannot exist. So it merges as any other does, and
+/// a node of level 16 passes it on. That node would take a setting which it lacks for replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SightingsFor {
+    Nobody,
+    Trusted,
+    #[default]
+    Everyone,
+}
+
+const SIGHTINGS_ENTRY: &str = "(sightings)";
+
+impl SightingsFor {
+    /// For a [`PolicyEdit`](super::PolicyEdit)'s groups. The stricter choice has the stricter permission.
+    pub fn as_entry(self) -> (CompactString, Option<Permission>) {
+        let permission = match self {
+            SightingsFor::Nobody => Permission::Blocked,
+            SightingsFor::Trusted => Permission::Standard,
+            SightingsFor::Everyone => Permission::Trusted,
+        };
+        (SIGHTINGS_ENTRY.into(), Some(permission))
+    }
+
+    pub(super) fn includes(self, permission: Permission) -> bool {
+        match self {
+            SightingsFor::Nobody => false,
+            SightingsFor::Trusted => permission == Permission::Trusted,
+            SightingsFor::Everyone => true,
+        }
+    }
+}
+
 /// The default is that of a guarded lab: standard searches for everyone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,11 +85,25 @@ impl Policy {
         *self.researchers.get(researcher).or_else(of_groups).unwrap_or(&self.everyone)
     }
 
+    /// Nothing until a curator has chosen.
+    pub fn sightings(&self) -> Option<SightingsFor> {
+        self.groups.get(SIGHTINGS_ENTRY).map(|entry| match entry {
+            Permission::Blocked => SightingsFor::Nobody,
+            Permission::Standard => SightingsFor::Trusted,
+            Permission::Trusted => SightingsFor::Everyone,
+        })
+    }
+
+    /// Without the entry that stands for [`SightingsFor`].
+    pub fn real_groups(&self) -> impl Iterator<Item = (&CompactString, &Permission)> {
+        self.groups.iter().filter(|(name, _)| *name != SIGHTINGS_ENTRY)
+    }
+
     /// What the lab tells the tiers above it.
     pub fn guard(&self) -> GuardedSearches {
         let is_given = |permission| {
-            let mut listed = self.groups.values().chain(self.researchers.values());
-            self.everyone == permission || listed.any(|given| *given == permission)
+            let mut listed = self.real_groups().chain(&self.researchers);
+            self.everyone == permission || listed.any(|(_, given)| *given == permission)
         };
         if is_given(Permission::Blocked) {
             GuardedSearches::Any

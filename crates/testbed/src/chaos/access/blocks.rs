@@ -100,6 +100,7 @@ mod tests {
             daily_budget: 0,
             unrecorded: false,
             lost_changes: false,
+            sightings: Default::default(),
             unreached_nodes: if has_reached_all { Vec::new() } else { vec!["peer".into()] },
         }
     }

@@ -42,6 +42,7 @@ fn fits(search: &Search, permission: Permission) -> bool {
         SearchOutcome::Unknown => true,
         SearchOutcome::Answered => is_allowed || permission == Permission::Trusted,
         SearchOutcome::Declined(DeclineCause::Budget) => is_allowed,
+        SearchOutcome::Declined(DeclineCause::Sightings) => false,
         SearchOutcome::Declined(DeclineCause::Access) => permission == Permission::Blocked,
         SearchOutcome::Declined(DeclineCause::Options) => {
             permission == Permission::Standard && !search.is_standard

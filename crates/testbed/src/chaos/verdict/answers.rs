@@ -90,7 +90,7 @@ mod tests {
         let request =
             SearchRequest { spectra: files.iter().map(copy).collect(), ..Default::default() };
         let hits = oracle.answer(&request, &coverage).into_iter();
-        let results = hits.map(|hits| SpectrumResult { id: String::new(), hits }).collect();
+        let results = hits.map(|hits| SpectrumResult { hits, ..Default::default() }).collect();
         let (status, contacts, sent) = (Status::Complete, Default::default(), at(second));
         let search = SentSearch {
             request,

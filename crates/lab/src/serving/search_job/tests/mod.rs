@@ -10,6 +10,7 @@ use crate::serving::search_threads::SearchThreads;
 use crate::serving::worker_pool::{SearchCost, WorkerPool};
 
 mod fairness;
+mod sightings;
 mod waiting;
 
 const LONG_ENOUGH_MS: u32 = 600_000;
@@ -30,6 +31,7 @@ fn serve(index: &Index) -> (JobContext, Receiver<Vec<Reply>>) {
     let (sender, receiver) = channel();
     let context = JobContext {
         contexts: Arc::default(),
+        months: Arc::default(),
         long_replies: LongReplies::new(drop),
         notices: Arc::new(|_| ()),
         memory: SearchMemory::default(),

@@ -1,0 +1,103 @@
+//! `POST /v1/sightings`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{BestMatch, Problem};
+use axum::extract::{Request, State};
+use axum::response::Response;
+use search::{Answer, SightingOptions, Work};
+use serde::{Serialize, Serializer};
+use spectra::Month;
+
+use super::batch_search::{self, Search, Searched};
+use super::lookup_endpoints::{has_lost_contexts, work_to_write};
+use super::{Gateway, answer, caller};
+
+/// An [`api::SightingsResult`] that borrows its texts.
+#[derive(Serialize)]
+struct SpectrumRows<'a> {
+    id: &'a str,
+    sightings: Vec<Row<'a>>,
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    lab: &'a str,
+    score: f64,
+    peptide: Option<&'a str>,
+    spectra: u64,
+    deposits: u32,
+    first_deposited: Option<MonthText>,
+    best: BestMatch,
+}
+
+struct MonthText(Month);
+
+impl Serialize for MonthText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+pub(super) async fn answer(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
+        let body = caller.admit(gateway, body).await?;
+        let (search, length) = caller.read(gateway, body, prepare).await?;
+        let deadline = caller.deadline(length);
+        let Searched { answer, ids, view } =
+            batch_search::search(gateway, &mut caller, search, deadline).await?;
+        let write = || {
+            let results = BTreeMap::from([("results", rows_by_spectrum(&answer, &ids)?)]);
+            Ok(answer::counts_to_json(&answer, results, view, api::Declined::of_sightings))
+        };
+        let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
+        caller.reply_by(deadline, json)
+    });
+    gateway.batches.count(answering.await)
+}
+
+/// The search, and its deadline.
+fn prepare(body: &[u8]) -> Result<(Search, Duration), Problem> {
+    let request = api::parse_sightings(body)?;
+    let (options, queries, deadline) = (request.options()?, request.queries()?, request.deadline());
+    let min_matched_peaks = request.min_matched_peaks.expect("it has a default") as u8;
+    let work = Work::Sightings(SightingOptions { min_matched_peaks });
+    Ok((Search { work, ..Search::of(request, options, &queries) }, deadline))
+}
+
+fn rows_by_spectrum<'a>(
+    answer: &'a Answer,
+    ids: &'a [String],
+) -> Result<Vec<SpectrumRows<'a>>, Problem> {
+    let has_lost_rows = answer.counts.values().any(|count| count.sightings().next().is_none());
+    if has_lost_rows || ids.len() > 1 && has_lost_contexts(answer) {
+        return Err(Problem::too_large(
+            "too many labs have seen these spectra for one answer; send fewer at a time",
+        ));
+    }
+    let mut results = Vec::from_iter(ids.iter().map(|id| SpectrumRows { id, sightings: vec![] }));
+    for (&ordinal, count) in &answer.counts {
+        let lab = &answer.roster[usize::from(ordinal)];
+        // As with hits, only a lab that lies names a retired deposit.
+        for row in count.sightings().filter(|row| !lab.retired.contains(&row.best.0)) {
+            let Some(result) = results.get_mut(usize::from(row.entry)) else { continue };
+            result.sightings.push(Row {
+                lab: &lab.name,
+                score: f64::from(row.hundredths) / 100.0,
+                peptide: row.peptide,
+                spectra: row.spectra,
+                deposits: row.deposits,
+                first_deposited: row.first_deposited.map(MonthText),
+                best: BestMatch { deposit: row.best.0, index: row.best.1 },
+            });
+        }
+    }
+    // They are in order of lab already.
+    for result in &mut results {
+        result.sightings.sort_by(|one, next| next.score.total_cmp(&one.score));
+    }
+    Ok(results)
+}
