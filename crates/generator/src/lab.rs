@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use spectra::{Entry, Peaks, Spectrum};
+use spectra::{Entry, Peaks, Spectrum, precursor_key};
 
-use crate::MassSlice;
 use crate::peptide::Peptide;
 use crate::proteome::{COMMON_SHARE, Proteome, RARE_ORGANISMS};
 use crate::random::{Random, exp, mix};
 use crate::scan::{FRAGMENT_ERROR, Scan, Setup};
+use crate::{MassSlice, NarrowRanges};
 
 /// Combinations of instrument, method and sample in one lab.
 const SETUPS: u64 = 16;
@@ -90,6 +90,32 @@ impl LabSource {
     /// The peptide of [`Self::entry`], without its peaks.
     pub fn peptide(&self, deposit: u32, index: u32) -> String {
         self.scan(deposit, index).peptide.proforma()
+    }
+
+    /// Spectra such as this lab would hold in `ranges` if it had `size` in all. They have its organisms
+    /// and set-ups, but are not those of [`Self::entry`].
+    pub fn entries_in(&self, ranges: &NarrowRanges, size: u64, mut emit: impl FnMut(Entry)) {
+        let rare = self.rare.iter().map(|proteome| (proteome, (1.0 - COMMON_SHARE) / 2.0));
+        let (mut random, mut index) = (Random::new(mix(self.seed, u64::MAX)), 0);
+        for (proteome, share) in rare.chain([(&self.common, COMMON_SHARE)]) {
+            ranges.visit_ranks(proteome, |rank, keys| {
+                // The waits between events add up to a count with Poisson's distribution.
+                let mut left = share * proteome.chance_of(rank) * size as f64;
+                while {
+                    left += (1.0 - random.unit()).ln();
+                    left > 0.0
+                } {
+                    let setup = Setup(mix(!self.seed, random.below(SETUPS)));
+                    let mut scan = Scan::new(proteome.peptide(rank), setup, &mut random);
+                    scan.fragment_error = self.fragment_error;
+                    if keys.contains(&precursor_key(scan.precursor_mz)) {
+                        let (peptide, spectrum) = (scan.peptide.proforma(), scan.spectrum());
+                        emit(Entry { index, peptide, usi: None, spectrum });
+                        index += 1;
+                    }
+                }
+            });
+        }
     }
 
     pub(crate) fn scan(&self, deposit: u32, index: u32) -> Scan {

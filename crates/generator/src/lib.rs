@@ -19,6 +19,7 @@ mod fragments;
 mod held;
 mod ions;
 mod lab;
+mod narrow;
 mod peptide;
 mod proteome;
 mod queries;
@@ -29,6 +30,7 @@ mod slice;
 
 pub use held::{HeldPrecursor, HeldPrecursors};
 pub use lab::{LabProfile, LabSource, lab_sizes};
+pub use narrow::NarrowRanges;
 pub use queries::QuerySource;
 pub use query_mix::QueryMix;
 pub use slice::MassSlice;

@@ -42,6 +42,11 @@ impl Proteome {
         }
     }
 
+    /// It tells this proteome from all others.
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
     pub fn precursors(&self) -> u64 {
         (self.plateau * (exp(self.span) - 1.0)).ceil() as u64
     }
@@ -52,8 +57,11 @@ impl Proteome {
     }
 
     pub fn draw(&self, random: &mut Random) -> Peptide {
-        let rank = self.plateau * (exp(self.span * random.unit()) - 1.0);
-        self.peptide(rank as i64 as u64)
+        self.peptide(self.draw_rank(random))
+    }
+
+    pub fn draw_rank(&self, random: &mut Random) -> u64 {
+        (self.plateau * (exp(self.span * random.unit()) - 1.0)) as i64 as u64
     }
 
     /// Some precursors are relatives of a more popular one, as isoforms and charge states are.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use spectra::Spectrum;
 
 use crate::peptide::Peptide;
-use crate::proteome::Proteome;
+use crate::proteome::{COMMON_SHARE, Proteome};
 use crate::random::{Random, mix};
 use crate::scan::{Scan, Setup};
 use crate::{MassSlice, QueryMix};
@@ -49,6 +49,22 @@ impl QuerySource {
         (scan.precursor_mz, scan.peptide.charge)
     }
 
+    /// How many spectra of the query's precursor a lab of this size has, if it studies that organism.
+    /// `None` stands for a peptide that no lab holds. The stream must be neither sliced nor crowded.
+    pub fn replicates(&self, n: u64, lab_size: u64) -> Option<f64> {
+        assert!(self.slice.is_none() && !self.mix.crowded);
+        let mut random = Random::new(mix(self.seed, n));
+        // What `scan` draws before the peptide.
+        let _ = (random.bits(), random.chance(CROWDED_SHARE));
+        let (proteome, rank) = self.draw_rank(&mut random);
+        let share = match proteome.seed() {
+            seed if seed == Proteome::unheld(self.world).seed() => return None,
+            seed if seed == Proteome::common(self.world).seed() => COMMON_SHARE,
+            _ => (1.0 - COMMON_SHARE) / 2.0,
+        };
+        Some(share * proteome.chance_of(rank) * lab_size as f64)
+    }
+
     fn scan(&self, n: u64) -> Scan {
         let mut random = Random::new(mix(self.seed, n));
         // No query is measured under a set-up that a lab has used.
@@ -80,13 +96,19 @@ impl QuerySource {
     }
 
     fn draw(&self, random: &mut Random) -> Peptide {
+        let (proteome, rank) = self.draw_rank(random);
+        proteome.peptide(rank)
+    }
+
+    fn draw_rank(&self, random: &mut Random) -> (Proteome, u64) {
         let kind = random.unit();
-        if kind < self.mix.unheld_share {
-            Proteome::unheld(self.world).draw(random)
+        let proteome = if kind < self.mix.unheld_share {
+            Proteome::unheld(self.world)
         } else if kind < self.mix.unheld_share + self.mix.hot_share {
-            Proteome::common(self.world).peptide(random.below(HOT_PEPTIDES))
+            return (Proteome::common(self.world), random.below(HOT_PEPTIDES));
         } else {
-            Proteome::held(self.world, random).draw(random)
-        }
+            Proteome::held(self.world, random)
+        };
+        (proteome, proteome.draw_rank(random))
     }
 }

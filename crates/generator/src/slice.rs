@@ -15,7 +15,7 @@ use crate::{QueryMix, World};
 /// The default precursor tolerance.
 const WINDOW: f64 = 20e-6;
 /// No measured precursor is farther than this from its peptide's.
-const LARGEST_ERROR: f64 = 8e-6;
+pub(crate) const LARGEST_ERROR: f64 = 8e-6;
 /// A range of this share is about four windows wide.
 const SHARE_OF_A_RANGE: f64 = 0.0004;
 const MAX_RANGES: usize = 6;

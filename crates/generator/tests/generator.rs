@@ -124,3 +124,37 @@ fn a_query_in_a_slice_has_as_many_candidates_as_in_whole_labs() {
         assert!((sliced / whole - 1.0).abs() < 0.1, "{sliced} at {share}, and {whole} in all");
     }
 }
+
+#[test]
+fn narrow_ranges_hold_what_a_whole_lab_has_there() {
+    const SIZE: u32 = 2_000_000;
+    let (lab, keys) = (World::new(3).lab(1, LabProfile::default()), 60_000_000..=60_100_000);
+    let is_inside = |(mz, charge)| charge == 2 && keys.contains(&spectra::precursor_key(mz));
+    let whole = (0..SIZE).filter(|&index| is_inside(lab.precursor(1, index))).count();
+    let (ranges, mut narrow) =
+        (spectramesh_generator::NarrowRanges::new(vec![(2, keys.clone())]), 0);
+    lab.entries_in(&ranges, SIZE.into(), |spectra::Entry { spectrum, .. }| {
+        assert!(is_inside((spectrum.precursor_mz, spectrum.charge.unwrap())));
+        narrow += 1;
+    });
+    assert!(whole > 2000 && whole.abs_diff(narrow) < whole / 12, "{narrow}, not {whole}");
+}
+
+#[test]
+fn a_querys_replicates_are_those_that_a_lab_has() {
+    const SIZE: u32 = 500_000;
+    let world = World::new(3);
+    let (lab, queries) = (world.lab(1, LabProfile::default()), world.queries(QueryMix::default()));
+    let mut held = std::collections::HashMap::<_, f64>::new();
+    (0..SIZE).for_each(|index| *held.entry(lab.peptide(1, index)).or_default() += 1.0);
+    let (mut foretold, mut found) = (0.0, 0.0);
+    for n in 0..2000 {
+        let count = held.get(&queries.peptide(n)).copied().unwrap_or(0.0);
+        match queries.replicates(n, SIZE.into()) {
+            None => assert!(count <= 1.0),
+            Some(mean @ 20.0..) => (foretold, found) = (foretold + mean, found + count),
+            Some(_) => {}
+        }
+    }
+    assert!(foretold > 1000.0 && (found / foretold - 1.0).abs() < 0.15, "{found}, not {foretold}");
+}

@@ -46,3 +46,20 @@ fn answers_stay_right_while_deposits_arrive_and_are_withdrawn() {
     assert!(report.checked >= 2 * 300 + 2 * 250);
     assert_eq!(report.wrong, 0);
 }
+
+#[test]
+fn a_mosaic_has_a_labs_density_and_gives_right_answers() {
+    let options = Options {
+        queries: Some(400),
+        frame: 400,
+        first_wave: 1,
+        threads: Some(2),
+        ..Options::new(1_000_000)
+    };
+    let report = spectramesh_testbed::bench_lab::mosaic::run(&options, |_| ()).unwrap();
+    assert_eq!((report.wrong, report.checked, report.rows.len()), (0, 2 * 3 * 2 * 400, 8));
+    // A whole lab of a million has about 110.
+    assert!((90.0..135.0).contains(&report.candidates_per_query), "{report}");
+    assert!(report.median_threshold > 0.1);
+    assert!(report.rows.iter().all(|row| row.us_per_query.with_bars.is_some()));
+}

@@ -1,9 +1,11 @@
 //! `spectramesh bench lab`
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use serde::Serialize;
 use spectra::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
 use testbed::bench_lab::{self, Options};
 
@@ -64,6 +66,12 @@ pub struct Arguments {
     #[arg(long, help_heading = "Other jobs")]
     low_resolution: bool,
 
+    /// Time each kind of query with the thresholds and bars of a --first-wave of full labs. Labs are
+    /// generated only around a sample of precursors, so that hundreds are affordable.
+    #[arg(long, help_heading = "Further figures")]
+    #[arg(conflicts_with_all = ["labs", "unmerged", "grown_by", "no_replicates", "low_resolution"])]
+    #[arg(conflicts_with_all = ["at_once", "deposit_rate", "filters", "arrivals", "hours", "export"])]
+    mosaic: bool,
     /// Time this many threads against one.
     #[arg(long, help_heading = "Further figures")]
     threads: Option<usize>,
@@ -130,11 +138,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         hours: arguments.hours,
         export: arguments.export,
     };
-    let report = bench_lab::run(&options, |stage| eprintln!("{stage}..."))?;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&report)?);
+    let progress = |stage: &str| eprintln!("{stage}...");
+    if arguments.mosaic {
+        let report = bench_lab::mosaic::run(&options, progress)?;
+        return print(&report, report.wrong, arguments.json);
+    }
+    let report = bench_lab::run(&options, progress)?;
+    print(&report, report.wrong, arguments.json)
+}
+
+fn print(
+    report: &(impl Display + Serialize),
+    wrong: usize,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    if json {
+        println!("{}", serde_json::to_string(report)?);
     } else {
         print!("{report}");
     }
-    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -75,19 +75,36 @@ fn a_full_lab_with_a_less_accurate_instrument() {
     check_a_slice(2, |lab| lab.with_fragment_error_ppm(12.0));
 }
 
+fn real_federation() -> PathBuf {
+    let data = std::env::var_os("SPECTRAMESH_DATA");
+    PathBuf::from(data.expect("SPECTRAMESH_DATA must name the real spectra")).join("federation")
+}
+
+fn real_lab(path: PathBuf) -> Vec<Entry> {
+    let entry = |item| if let Ok(LibraryItem::Entry(entry)) = item { Some(entry) } else { None };
+    let items = formats::read_library(fs::File::open(path).unwrap(), "lab.mgf.gz").unwrap();
+    items.filter_map(entry).collect()
+}
+
+/// These labs have up to 258 spectra of a peptide. Each is deposited four times, to make families of them.
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn real_replicates() {
+    for name in ["milk-e01", "proteometools-malonyl", "proteometools-pool88"] {
+        let entries = real_lab(real_federation().join(format!("labs/{name}.mgf.gz")));
+        let (asked, held): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.index % 8 == 0);
+        let queries = Vec::from_iter(asked.iter().map(|it| Query::prepare(&it.spectrum)));
+        let searches = usual_searches(PrecursorTolerance::Ppm(20.0));
+        assert!(assert_exact(&vec![held; 4], &queries, &searches) > queries.len(), "{name}");
+    }
+}
+
 #[test]
 #[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn real_spectra() {
-    let data =
-        std::env::var_os("SPECTRAMESH_DATA").expect("SPECTRAMESH_DATA must name the real spectra");
-    let folder = PathBuf::from(data).join("federation");
-    let read = |file: std::io::Result<fs::DirEntry>| {
-        let file = fs::File::open(file.unwrap().path()).unwrap();
-        let entry =
-            |item| if let Ok(LibraryItem::Entry(entry)) = item { Some(entry) } else { None };
-        formats::read_library(file, "lab.mgf.gz").unwrap().filter_map(entry).collect()
-    };
-    let deposits: Vec<Vec<Entry>> = fs::read_dir(folder.join("labs")).unwrap().map(read).collect();
+    let folder = real_federation();
+    let labs = fs::read_dir(folder.join("labs")).unwrap();
+    let deposits = Vec::from_iter(labs.map(|file| real_lab(file.unwrap().path())));
     let file = fs::File::open(folder.join("queries.mgf.gz")).unwrap();
     let queries = formats::read_queries(file, "queries.mgf.gz").unwrap();
     let mut queries: Vec<_> = queries.map(|one| Query::prepare(&one.unwrap().spectrum)).collect();

@@ -2,8 +2,6 @@
 //!
 //! Those labs are never stored. Their precursors are swept, and only candidates are generated.
 
-use std::fs;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
@@ -13,23 +11,16 @@ use rayon::prelude::*;
 use spectra::{Hit, Peaks, Query, SearchOptions, TopK, precursor_key, score};
 
 use super::workload::Workload;
-use super::{Options, fill};
+use super::{Options, fill, kept};
 
 /// The first wave's labs are numbered from here, apart from any that is timed.
-const FIRST_LAB: u32 = 1_000_000;
+pub(super) const FIRST_LAB: u32 = 1_000_000;
 
 pub(super) fn thresholds(options: &Options, dir: &Path, workload: &Workload) -> Result<Vec<u32>> {
     let queries: Vec<Query> = workload.probes().iter().map(|probe| probe.query.unpack()).collect();
     let Options { seed, spectra, deposit_size, first_wave, search, .. } = options;
-    let mut name = DefaultHasher::new();
-    (seed, spectra, deposit_size, first_wave, format!("{search:?}"), queries.len()).hash(&mut name);
-    let path = dir.join(format!("thresholds-{:016x}.json", name.finish()));
-    if let Some(kept) = fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok()) {
-        return Ok(kept);
-    }
-    let thresholds = sweep(options, &queries);
-    fs::write(&path, serde_json::to_vec(&thresholds)?)?;
-    Ok(thresholds)
+    let settings = (seed, spectra, deposit_size, first_wave, format!("{search:?}"), queries.len());
+    kept(dir, "thresholds", settings, || Ok(sweep(options, &queries)))
 }
 
 fn sweep(options: &Options, queries: &[Query]) -> Vec<u32> {

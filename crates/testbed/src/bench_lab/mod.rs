@@ -6,12 +6,15 @@ mod export;
 mod fill;
 mod filters;
 mod first_wave;
+pub mod mosaic;
 mod process;
 mod report;
 mod timing;
 mod workload;
 
-use std::path::PathBuf;
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,6 +22,8 @@ use anyhow::{Result, ensure};
 use generator::World;
 use index::{Scope, Searcher, Snapshot};
 use library::Library;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use spectra::SearchOptions;
 
 pub use report::{Ageing, Arrivals, ConcurrentLabs, Filtered, Growth, Report, Scaling};
@@ -97,16 +102,39 @@ impl Options {
     fn world(&self) -> World {
         World::new(self.seed)
     }
+
+    fn check(&self) -> Result<()> {
+        let counts = [self.spectra, self.labs.into(), self.deposit_size.into()];
+        ensure!(!counts.contains(&0), "spectra, labs and the deposit size must be at least 1");
+        ensure!(
+            self.frame > 0 && ![self.threads, self.at_once].contains(&Some(0)),
+            "--frame, --threads and --at-once must be at least 1"
+        );
+        Ok(())
+    }
+}
+
+/// What an earlier run with the same `settings` has left in `dir`, or else what `make` gives.
+fn kept<T: Serialize + DeserializeOwned>(
+    dir: &Path,
+    name: &str,
+    settings: impl Hash,
+    make: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let mut hasher = DefaultHasher::new();
+    settings.hash(&mut hasher);
+    let path = dir.join(format!("{name}-{:016x}.json", hasher.finish()));
+    if let Some(kept) = fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok()) {
+        return Ok(kept);
+    }
+    let made = make()?;
+    fs::write(&path, serde_json::to_vec(&made)?)?;
+    Ok(made)
 }
 
 /// Runs the benchmark, telling `progress` of each stage.
 pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
-    let counts = [options.spectra, options.labs.into(), options.deposit_size.into()];
-    ensure!(!counts.contains(&0), "spectra, labs and the deposit size must be at least 1");
-    ensure!(
-        options.frame > 0 && ![options.threads, options.at_once].contains(&Some(0)),
-        "--frame, --threads and --at-once must be at least 1"
-    );
+    options.check()?;
     let scratch = tempfile::tempdir()?;
     let dir = options.dir.as_deref().unwrap_or(scratch.path());
 

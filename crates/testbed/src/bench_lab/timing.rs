@@ -135,7 +135,10 @@ pub(super) fn scaling(
     let probes = workload.probes();
     let (alone, shared) = probes.split_at(queries);
     let alone = stand.time(&mut Searcher::default(), alone);
-    let together = side_by_side(shared.chunks(queries).map(|probes| (*stand, probes)).collect());
+    let together = side_by_side(
+        shared.chunks(queries).map(|probes| (*stand, probes)).collect(),
+        &mut Vec::new(),
+    );
     let us_per_query = Pass::mean(&together, Pass::us_per_query);
     let speedup = threads as f64 * alone.us_per_query() / us_per_query;
     report.scaling = Some(Scaling { threads, us_per_query, speedup });
@@ -154,7 +157,7 @@ pub(super) fn at_once(
     report: &mut Report,
 ) {
     let stands = copies.chunks(1).map(|labs| Stand { labs, ..*stand });
-    let passes = side_by_side(stands.map(|stand| (stand, probes)).collect());
+    let passes = side_by_side(stands.map(|stand| (stand, probes)).collect(), &mut Vec::new());
     let us_per_query_with_threshold = Pass::mean(&passes, Pass::us_per_query);
     report.at_once = Some(ConcurrentLabs { labs: copies.len(), us_per_query_with_threshold });
     report.checked += probes.len() * copies.len();
@@ -165,14 +168,18 @@ pub(super) fn at_once(
     }
 }
 
-/// Runs each pass on a thread of its own, all from the same moment.
-fn side_by_side<'a>(work: Vec<(Stand<'_>, &'a [IndexQuery<'a>])>) -> Vec<Pass<'a>> {
+/// Runs each pass on a thread of its own, all from the same moment. It adds the searchers that are lacking.
+pub(super) fn side_by_side<'a>(
+    work: Vec<(Stand<'_>, &'a [IndexQuery<'a>])>,
+    searchers: &mut Vec<Searcher>,
+) -> Vec<Pass<'a>> {
+    searchers.resize_with(work.len(), Searcher::default);
     let start = &Barrier::new(work.len());
     thread::scope(|scope| {
-        let running = work.iter().map(|&(stand, probes)| {
+        let running = work.iter().zip(searchers).map(|(&(stand, probes), searcher)| {
             scope.spawn(move || {
                 start.wait();
-                stand.time(&mut Searcher::default(), probes)
+                stand.time(searcher, probes)
             })
         });
         let running: Vec<_> = running.collect();

@@ -30,6 +30,10 @@ impl Workload {
         let source = options.world().queries(mix);
         let prepare = |n| Query::prepare(&source.spectrum(n as u64));
         let queries: Vec<Query> = numbers.into_par_iter().with_min_len(500).map(prepare).collect();
+        Workload::of(&queries)
+    }
+
+    pub fn of(queries: &[Query]) -> Workload {
         let mut packed = Vec::new();
         queries.iter().for_each(|query| query.pack(&mut packed));
         Workload { packed, thresholds: vec![0; queries.len()] }
