@@ -47,7 +47,7 @@ fn install(index: &Index, number: u32, spectra: u32) {
 fn search(snapshot: &Snapshot, options: &SearchOptions, packed: &PackedBatch) {
     let entries: Vec<_> = packed
         .iter()
-        .map(|entry| IndexQuery { query: entry.query, threshold: entry.threshold })
+        .map(|entry| IndexQuery { query: entry.query, threshold: entry.threshold, bars: &[] })
         .collect();
     thread_local! {
         static SEARCHERS: std::cell::RefCell<[Searcher; 4]> = [

@@ -3,7 +3,7 @@
 //! An input is three bytes of options, and then steps of four bytes. Each step changes one spectrum,
 //! or adds copies of it to the library, so that replicates are alike. Its last state is the query.
 
-use index::{Index, IndexQuery, Scope, Searcher, Simd, Tuning};
+use index::{Bar, Index, IndexQuery, Scope, Searcher, Simd, Tuning};
 use search::PackedBatch;
 use spectra::{Distinct, Entry, FragmentTolerance, Hit, Query, SearchOptions, Spectrum};
 
@@ -61,8 +61,11 @@ pub fn check(bytes: &[u8]) {
     if let Some(last) = entries.last() {
         assert_eq!(snapshot.peaks_of(1, last.index), Some(Query::prepare(&last.spectrum).peaks));
     }
-    let queries: Vec<_> =
-        packed.iter().map(|entry| IndexQuery { query: entry.query, threshold: 0 }).collect();
+    let bars = [Bar { peptide: b"PEP1K", score: 3922 * u32::from(floor.rotate_left(4)) }];
+    let queries: Vec<_> = packed
+        .iter()
+        .map(|entry| IndexQuery { query: entry.query, threshold: 0, bars: &bars })
+        .collect();
     let hits_of = |mut searcher: Searcher| {
         let mut hits = Vec::<Hit>::new();
         let scope = Scope::EVERYTHING;

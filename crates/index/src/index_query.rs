@@ -1,6 +1,6 @@
 //! What a search looks for, and where.
 
-use spectra::PackedQuery;
+use spectra::{Distinct, PackedQuery, SearchOptions};
 
 use crate::stored::{Place, place_of};
 
@@ -38,6 +38,24 @@ impl Scope<'_> {
 pub struct IndexQuery<'a> {
     pub query: PackedQuery<'a>,
     pub threshold: u32,
+    /// They count only in a search for distinct peptides. Its hits are the top k of what they leave.
+    pub bars: &'a [Bar<'a>],
+}
+
+/// A peptide that has been found elsewhere. A spectrum of it is of no use below this score. At the
+/// very score it is, since it may win the tie by its lab's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bar<'a> {
+    pub peptide: &'a [u8],
+    pub score: u32,
+}
+
+/// The least score that the `bars` leave to a spectrum of this peptide.
+#[inline]
+pub(crate) fn bar_of(bars: &[Bar<'_>], peptide: &[u8], options: &SearchOptions) -> u32 {
+    let own =
+        bars.iter().filter(|bar| options.distinct == Distinct::Peptide && bar.peptide == peptide);
+    own.fold(0, |highest, bar| highest.max(bar.score))
 }
 
 impl IndexQuery<'_> {

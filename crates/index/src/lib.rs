@@ -38,7 +38,7 @@ mod writer;
 pub use builder::{SegmentBuilder, Staged};
 pub use catalog::{Bulk, Index, MergeBudget, Scrubbed};
 pub use error::{Error, Result, Stopped};
-pub use index_query::{IndexQuery, Scope};
+pub use index_query::{Bar, IndexQuery, Scope};
 pub use layer::ReadingId;
 pub use room::{MemoryUse, Room};
 pub use search::Searcher;

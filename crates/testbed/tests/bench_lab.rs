@@ -57,7 +57,8 @@ fn a_mosaic_has_a_labs_density_and_gives_right_answers() {
         ..Options::new(1_000_000)
     };
     let report = spectramesh_testbed::bench_lab::mosaic::run(&options, |_| ()).unwrap();
-    assert_eq!((report.wrong, report.checked, report.rows.len()), (0, 2 * 3 * 2 * 400, 8));
+    assert_eq!((report.wrong, report.rows.len()), (0, 8));
+    assert!(report.checked > 4000);
     // A whole lab of a million has about 110.
     assert!((90.0..135.0).contains(&report.candidates_per_query), "{report}");
     assert!(report.median_threshold > 0.1);

@@ -24,7 +24,7 @@ fn no_bytes_cause_a_panic_or_a_hit_that_was_never_deposited() {
     let mut packed = Vec::new();
     Query::prepare(&entries[30].spectrum).pack(&mut packed);
     let index_queries =
-        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
+        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0, bars: &[] }];
     let options = SearchOptions { k: 100, distinct: Distinct::Spectrum, ..Default::default() };
     let mut searchers = Vec::from(Simd::ALL.map(Searcher::up_to));
     searchers.push(Searcher::plain());

@@ -2,6 +2,7 @@
 
 use spectra::{Hit, HitRef, Query, SearchOptions, TopK, score};
 
+use crate::index_query::bar_of;
 use crate::search::cancel_check::CancelCheck;
 use crate::segment::Detail;
 use crate::stored::Stored;
@@ -33,7 +34,9 @@ impl Reference {
         let query = index_query.query.unpack();
         let Reference { windows, best } = self;
         score_candidates(snapshot, scope, options, &query, windows, cancel_check, |hit| {
-            if hit.score >= index_query.threshold.max(best.threshold(options)) {
+            if hit.score >= index_query.threshold.max(best.threshold(options))
+                && hit.score >= bar_of(index_query.bars, hit.peptide, options)
+            {
                 best.offer(hit.into(), options);
             }
         })?;

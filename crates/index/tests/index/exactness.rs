@@ -7,7 +7,7 @@ use spectra::{
 };
 use spectramesh_index::{Index, IndexQuery, Scope, Searcher, Simd, Stopped, Tuning};
 
-use crate::fixture::{BruteForce, Chemistry, install, pack, search};
+use crate::fixture::{BruteForce, Chemistry, bars_around, install, pack, search, search_with_bars};
 
 pub fn searchers() -> Vec<Searcher> {
     Simd::ALL.map(Searcher::up_to).into_iter().chain([Searcher::plain()]).collect()
@@ -79,12 +79,18 @@ fn check_a_lab(seed: u64) {
         let absent = spectra::SequenceKey::of(b"PEPTR");
         assert_eq!(snapshot.count_forms(&[sequence, absent, sequence], scope, || true), Ok(forms));
         assert_eq!(snapshot.count_forms(&[absent], scope, || true), Ok(Default::default()));
-        let (mut queries, mut expected) = (Vec::new(), Vec::new());
+        let (mut queries, mut bars, mut expected) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..chemistry.random.random_range(1..max_queries) {
             let query = chemistry.query();
             let candidates = brute_force.candidates(&options, &query).count() as u64;
             assert_eq!(snapshot.candidates(&options, query.key, query.charge), candidates);
             let mut hits = brute_force.search(scope, &options, &query);
+            let mut own_bars = Vec::new();
+            if chemistry.random.random() {
+                own_bars = bars_around(&hits, &mut chemistry.random);
+                hits = brute_force.search_with_bars(scope, &options, &query, &own_bars);
+            }
+            bars.push(own_bars);
             // A threshold at a hit's very score keeps it, and one a millionth higher does not.
             let edge = hits.choose(&mut chemistry.random).map_or(0, |hit| hit.score);
             let threshold = *[0, 0, edge, edge + 1].choose(&mut chemistry.random).unwrap();
@@ -93,7 +99,7 @@ fn check_a_lab(seed: u64) {
             expected.push(hits);
         }
         for (place, searcher) in searchers.iter_mut().enumerate() {
-            let hits = search(searcher, &snapshot, scope, &options, &queries);
+            let hits = search_with_bars(searcher, &snapshot, scope, &options, (&queries, &bars));
             assert_eq!(hits, expected, "searcher {place}, {options:?}, {scope:?}");
         }
     }
@@ -147,8 +153,11 @@ fn a_query_with_peaks_out_of_order_does_no_harm() {
             let mut bytes = pack(&query);
             // The low halves of the positions, and the weights.
             chemistry.random.fill(&mut bytes[7..][..3 * query.peaks.len()]);
-            let index_queries =
-                [IndexQuery { query: PackedQuery::split(&bytes).unwrap().0, threshold: 0 }];
+            let index_queries = [IndexQuery {
+                query: PackedQuery::split(&bytes).unwrap().0,
+                threshold: 0,
+                bars: &[],
+            }];
             for searcher in &mut searchers {
                 let (snapshot, mut hits) = (index.snapshot(), 0);
                 let count = |_, _: HitRef<'_>| hits += 1;
@@ -178,7 +187,7 @@ fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
         .filter(|query| query.charge == 0 && query.peaks.len() > 20);
     let (packed, next_query) = (pack(&queries.next().unwrap()), queries.next().unwrap());
     let index_queries =
-        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
+        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0, bars: &[] }];
     let expected = BruteForce::new(&deposits).search(Scope::EVERYTHING, &options, &next_query);
 
     let pairings = |snapshot| searchers().into_iter().map(move |searcher| (snapshot, searcher));

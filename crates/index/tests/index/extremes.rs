@@ -151,7 +151,7 @@ fn no_bytes_of_a_sheet_crash_a_search_or_forge_a_hit() {
 
         let (options, query) = (random_options(random), pack(&chemistry.query()));
         let index_queries =
-            [IndexQuery { query: PackedQuery::split(&query).unwrap().0, threshold: 0 }];
+            [IndexQuery { query: PackedQuery::split(&query).unwrap().0, threshold: 0, bars: &[] }];
         let snapshot = index_of_sheets(dir.path()).snapshot();
         for searcher in &mut searchers {
             let check = |_, hit: HitRef<'_>| {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use rand::prelude::*;
 use spectra::{Distinct, Entry, Hit, HitRef, PackedQuery, Query, SearchOptions, Spectrum, score};
-use spectramesh_index::{Index, IndexQuery, Scope, Searcher, Snapshot};
+use spectramesh_index::{Bar, Index, IndexQuery, Scope, Searcher, Snapshot};
 
 /// Few peptides, in a narrow band of precursors, with fragments close enough to compete for a
 /// partner: windows are crowded, and ties are common.
@@ -98,6 +98,18 @@ pub fn pack(query: &Query) -> Vec<u8> {
     bytes
 }
 
+/// Each is a peptide and a score.
+pub type Bars = Vec<(String, u32)>;
+
+/// Bars for some of these hits: at their very scores, a millionth higher, and well off.
+pub fn bars_around(hits: &[Hit], random: &mut StdRng) -> Bars {
+    let bar = |hit: &Hit| {
+        let scores = [hit.score, hit.score + 1, hit.score / 10 * 9, hit.score / 10 * 11];
+        Some((hit.peptide.to_string(), *scores.get(random.random_range(0..6))?))
+    };
+    hits.iter().filter_map(bar).collect()
+}
+
 /// The hits of each (query, threshold).
 pub fn search(
     searcher: &mut Searcher,
@@ -106,11 +118,33 @@ pub fn search(
     options: &SearchOptions,
     queries: &[(Query, u32)],
 ) -> Vec<Vec<Hit>> {
+    search_with_bars(
+        searcher,
+        snapshot,
+        scope,
+        options,
+        (queries, &vec![Vec::new(); queries.len()]),
+    )
+}
+
+pub fn search_with_bars(
+    searcher: &mut Searcher,
+    snapshot: &Snapshot,
+    scope: Scope<'_>,
+    options: &SearchOptions,
+    (queries, bars): (&[(Query, u32)], &[Bars]),
+) -> Vec<Vec<Hit>> {
     let packed: Vec<_> = queries.iter().map(|(query, _)| pack(query)).collect();
-    let index_queries: Vec<_> = (packed.iter().zip(queries))
-        .map(|(bytes, &(_, threshold))| IndexQuery {
+    let bars = Vec::from_iter(bars.iter().map(|own| {
+        Vec::from_iter(
+            own.iter().map(|(peptide, score)| Bar { peptide: peptide.as_bytes(), score: *score }),
+        )
+    }));
+    let index_queries: Vec<_> = (packed.iter().zip(queries).zip(&bars))
+        .map(|((bytes, &(_, threshold)), bars)| IndexQuery {
             query: PackedQuery::split(bytes).unwrap().0,
             threshold,
+            bars,
         })
         .collect();
     let mut hits = vec![Vec::new(); queries.len()];
@@ -142,13 +176,25 @@ impl<'a> BruteForce<'a> {
     }
 
     pub fn search(&self, scope: Scope<'_>, options: &SearchOptions, query: &Query) -> Vec<Hit> {
+        self.search_with_bars(scope, options, query, &Bars::new())
+    }
+
+    pub fn search_with_bars(
+        &self,
+        scope: Scope<'_>,
+        options: &SearchOptions,
+        query: &Query,
+        bars: &Bars,
+    ) -> Vec<Hit> {
         let mut hits = Vec::new();
         for &(deposit, entry, ref held) in self.candidates(options, query) {
             let found = score::cosine(&query.peaks, &held.peaks, options.fragment);
             let in_scope = (scope.after + 1..=scope.through).contains(&deposit)
                 && scope.only.is_none_or(|only| only[0] >> deposit & 1 == 1)
                 && !scope.without.contains(&deposit);
-            if in_scope && found.millionths >= options.floor {
+            let is_barred = options.distinct == Distinct::Peptide
+                && bars.iter().any(|bar| bar.0 == entry.peptide && bar.1 > found.millionths);
+            if in_scope && !is_barred && found.millionths >= options.floor {
                 hits.push(Hit {
                     score: found.millionths,
                     lab: 0,

@@ -47,7 +47,7 @@ fn damaged_queries_and_wild_options_do_no_harm() {
             }
             let threshold = *[0, 0, 300_000, 0xff_ffff].choose(random).unwrap();
             let index_queries =
-                [IndexQuery { query: PackedQuery::split(&bytes).unwrap().0, threshold }];
+                [IndexQuery { query: PackedQuery::split(&bytes).unwrap().0, threshold, bars: &[] }];
             let options = wild_options(random);
             for searcher in &mut searchers {
                 let mut hits = 0;

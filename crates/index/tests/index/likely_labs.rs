@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use formats::LibraryItem;
 use generator::{LabProfile, LabSource, MassSlice, QueryMix, World};
+use rand::prelude::*;
 use spectra::{Distinct, Entry, FragmentTolerance, Hit, PrecursorTolerance, Query, SearchOptions};
 use spectramesh_index::{Index, Scope, Searcher, Simd, Tuning};
 
-use crate::fixture::{BruteForce, install, search};
+use crate::fixture::{BruteForce, bars_around, install, search_with_bars};
 
 /// The standard searches, and two that need many exact scores.
 pub fn usual_searches(precursor: PrecursorTolerance) -> Vec<SearchOptions> {
@@ -21,7 +22,8 @@ pub fn usual_searches(precursor: PrecursorTolerance) -> Vec<SearchOptions> {
     searches
 }
 
-/// Searches the deposits as one fragment index, with no threshold, and with one at a hit's very score.
+/// Searches the deposits as one fragment index, with no threshold, and with one at a hit's very score,
+/// which also comes with bars.
 /// Returns the number of hits.
 pub fn assert_exact(deposits: &[Vec<Entry>], queries: &[Query], all: &[SearchOptions]) -> usize {
     let dir = tempfile::tempdir().unwrap();
@@ -34,16 +36,29 @@ pub fn assert_exact(deposits: &[Vec<Entry>], queries: &[Query], all: &[SearchOpt
     let everywhere = all.iter().map(|options| (options, Scope::EVERYTHING));
     for (options, scope) in everywhere.chain([(&all[0], later)]) {
         let (mut asked, mut expected) = (Vec::new(), Vec::<Vec<Hit>>::new());
+        let (mut bars, mut random) = (Vec::new(), StdRng::seed_from_u64(1));
         for (nth, query) in queries.iter().enumerate() {
             let found = brute_force.search(scope, options, query);
-            for threshold in [0, found.get(nth % 4).map_or(200_000, |hit| hit.score)] {
+            let edge = found.get(nth % 4).map_or(200_000, |hit| hit.score);
+            let own_bars = bars_around(&found, &mut random);
+            let left = brute_force.search_with_bars(scope, options, query, &own_bars);
+            for (threshold, own_bars, found) in
+                [(0, vec![], &found), (edge, vec![], &found), (edge, own_bars, &left)]
+            {
                 asked.push((query.clone(), threshold));
+                bars.push(own_bars);
                 expected.push(found.iter().filter(|hit| hit.score >= threshold).cloned().collect());
             }
             hits += found.len();
         }
         for limit in Simd::ALL {
-            let found = search(&mut Searcher::up_to(limit), &snapshot, scope, options, &asked);
+            let found = search_with_bars(
+                &mut Searcher::up_to(limit),
+                &snapshot,
+                scope,
+                options,
+                (&asked, &bars),
+            );
             for ((found, expected), query) in found.iter().zip(&expected).zip(&asked) {
                 assert_eq!(found, expected, "{limit:?}, {options:?}, {query:?}");
             }

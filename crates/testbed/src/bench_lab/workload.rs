@@ -44,7 +44,7 @@ impl Workload {
         let probe = |&threshold| {
             let (query, after) = PackedQuery::split(rest).expect("packed by this process");
             rest = after;
-            IndexQuery { query, threshold }
+            IndexQuery { query, threshold, bars: &[] }
         };
         self.thresholds.iter().map(probe).collect()
     }

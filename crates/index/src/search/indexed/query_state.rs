@@ -38,7 +38,7 @@ pub(super) struct QueryState<'a, 'call> {
     pub remaining: Vec<SheetRange<'a>>,
     current: Option<(SheetRange<'a>, Step)>,
     packed: Option<PackedQuery<'call>>,
-    best: TopHits<'a>,
+    best: TopHits<'a, 'call>,
     buffers: &'call mut Buffers,
 }
 
@@ -70,7 +70,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
         index_query: &IndexQuery<'call>,
     ) {
         self.best.threshold = index_query.threshold.max(search.options.floor).max(1);
-        self.packed = Some(index_query.query);
+        (self.packed, self.best.bars) = (Some(index_query.query), index_query.bars);
         search.prefetch_queue.ask::<16>();
         let (query, tolerance) = (&mut *self.buffers.query, search.options.fragment);
         with!(vectors, query.load(vectors, index_query.query, tolerance));

@@ -12,19 +12,21 @@ use super::sheet_range::SheetRange;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Search};
 use crate::Stopped;
+use crate::index_query::{Bar, bar_of};
 use crate::search::ranking::Ranking;
 use crate::sheet::record::Record;
 use crate::sheet::{BLOCK, Block, Damaged, Prepared};
 
 /// A query's hits so far.
 #[derive(Default)]
-pub(super) struct TopHits<'a> {
+pub(super) struct TopHits<'a, 'call> {
     pub hits: Ranking<'a>,
     /// No spectrum that scores less can enter.
     pub threshold: u32,
+    pub bars: &'call [Bar<'call>],
 }
 
-impl<'a> TopHits<'a> {
+impl<'a> TopHits<'a, '_> {
     #[inline(always)]
     pub fn rank(
         &mut self,
@@ -126,7 +128,7 @@ impl<'a> TopHits<'a> {
                     && search.admission.scope.holds(deposit)
                 {
                     let found = score::cosine(query, spectrum.peaks, search.options.fragment);
-                    if found.millionths >= self.threshold {
+                    if found.millionths >= self.needed_by(spectrum.peptide, search.options) {
                         self.offer(range, spectrum, found, search.options);
                     }
                 }
@@ -140,7 +142,10 @@ impl<'a> TopHits<'a> {
     #[inline(always)]
     fn needed_by(&self, peptide: &[u8], options: &SearchOptions) -> u32 {
         match options.distinct {
-            Distinct::Peptide => self.threshold.max(self.hits.score_of(peptide)),
+            Distinct::Peptide => self
+                .threshold
+                .max(self.hits.score_of(peptide))
+                .max(bar_of(self.bars, peptide, options)),
             Distinct::Spectrum => self.threshold,
         }
     }

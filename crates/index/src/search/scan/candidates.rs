@@ -7,6 +7,7 @@ use spectra::{Distinct, HitRef};
 
 use super::Job;
 use super::spans::Span;
+use crate::index_query::bar_of;
 use crate::row::Row;
 use crate::rows::Record;
 use crate::segment::Segment;
@@ -158,6 +159,10 @@ impl<'a> Ranker<'a> {
                 continue;
             }
             let peptide = one.unless_damaged(one.record.unchecked_peptide())?;
+            let bars = job.index_queries[one.index_query as usize].bars;
+            if one.found.millionths < bar_of(bars, peptide, job.options) {
+                continue;
+            }
             let prefix = peptide.first_chunk().map_or(0, |&bytes| u32::from_le_bytes(bytes));
             let is_twin = |held: &(u32, u32, &[u8])| held.1 == prefix && held.2 == peptide;
             if job.options.distinct == Distinct::Peptide && self.best.iter().any(is_twin) {

@@ -240,7 +240,11 @@ impl SearchJob {
                 let entry = request.entries.pack().entry(place.into());
                 last_expiry = last_expiry.max(expiry);
                 owners.push((owner, request.targets[0].ordinal, entry.number));
-                entries.push(IndexQuery { query: entry.query, threshold: entry.threshold });
+                entries.push(IndexQuery {
+                    query: entry.query,
+                    threshold: entry.threshold,
+                    bars: &[],
+                });
             }
         }
 

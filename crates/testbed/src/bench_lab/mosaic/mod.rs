@@ -1,7 +1,7 @@
 //! `bench lab --mosaic`: what a standard query costs with the thresholds and bars of many full labs.
 //!
-//! Whole labs would be too large for that. So each is generated only around a sample of [`cells`].
-//! Those of the [`wave`] give the thresholds. The pieces of some others form one index, the *mosaic*,
+//! Whole labs would be too large for that. So each is generated only around a sample of *cells*.
+//! Those of a first wave give the thresholds. The pieces of some others form one index, the *mosaic*,
 //! which is as large and as cold as a whole lab. In it, each lab has a charge of its own.
 
 mod cells;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use generator::NarrowRanges;
-use index::{Index, IndexQuery, Scope, Snapshot};
+use index::{Bar, Index, IndexQuery, Scope, Snapshot};
 use rand::prelude::*;
 use rayon::prelude::*;
 use spectra::{PrecursorTolerance, Query, SearchOptions};
@@ -53,16 +53,18 @@ struct Mosaic {
     snapshot: [Arc<Snapshot>; 1],
     cells: Vec<Cell>,
     /// For each cell, its queries, each with the first wave's hits.
-    queries: Vec<Vec<(Query, Vec<(u32, String)>)>>,
+    queries: Vec<Vec<(Query, wave::Findings)>>,
 }
 
-struct Frame {
+struct Frame<'a> {
     workload: Workload,
+    bars: Vec<Vec<Bar<'a>>>,
 }
 
-impl Frame {
+impl Frame<'_> {
     fn probes(&self) -> Vec<IndexQuery<'_>> {
-        self.workload.probes()
+        let probes = self.workload.probes().into_iter().zip(&self.bars);
+        probes.map(|(probe, bars)| IndexQuery { bars, ..probe }).collect()
     }
 }
 
@@ -125,20 +127,23 @@ impl Mosaic {
         options: &Options,
         (kind, knowledge): (Option<Kind>, Knowledge),
         random: &mut StdRng,
-    ) -> Frame {
+    ) -> Frame<'_> {
         let cells = (0..self.cells.len()).cycle().skip(random.random_range(0..CELLS));
         let is_wanted = |cell: &usize| kind.is_none_or(|kind| kind == self.cells[*cell].kind);
-        let (mut queries, mut thresholds) = (Vec::new(), Vec::new());
+        let (mut queries, mut thresholds, mut bars) = (Vec::new(), Vec::new(), Vec::new());
         for cell in cells.take(options.frame).filter(is_wanted) {
             let (query, hits) = self.queries[cell].choose(random).expect("a cell has a query");
             let hits = if knowledge == Knowledge::Nothing { &[][..] } else { hits };
             let kth = hits.get(usize::from(options.search.k) - 1).map_or(0, |hit| hit.0);
             queries.push(Query { charge: random.random_range(1..=LABS), ..query.clone() });
             thresholds.push(kth);
+            let high =
+                hits.iter().filter(|hit| knowledge == Knowledge::Bars && 2 * hit.0 > 3 * kth);
+            bars.push(high.map(|hit| Bar { peptide: hit.1.as_bytes(), score: hit.0 }).collect());
         }
         let mut workload = Workload::of(&queries);
         workload.thresholds = thresholds;
-        Frame { workload }
+        Frame { workload, bars }
     }
 
     /// The cases take turns, so that a noisy moment is shared, and each finds the caches cold.

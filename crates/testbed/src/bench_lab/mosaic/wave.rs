@@ -14,15 +14,15 @@ use crate::bench_lab::first_wave::FIRST_LAB;
 use crate::bench_lab::workload::Workload;
 use crate::bench_lab::{Options, fill};
 
-/// For each query, the scores and the peptides of its top k, the best first.
-pub(super) type Findings = Vec<Vec<(u32, String)>>;
+/// The scores and the peptides of one query's top k, the best first.
+pub(super) type Findings = Vec<(u32, String)>;
 
 pub(super) fn search(
     options: &Options,
     dir: &Path,
     ranges: &NarrowRanges,
     queries: &[Query],
-) -> Result<Findings> {
+) -> Result<Vec<Findings>> {
     let (workload, search) = (Workload::of(queries), &options.search);
     let (probes, best) = (workload.probes(), queries.iter().map(|_| Mutex::<TopK>::default()));
     let best = Vec::from_iter(best);

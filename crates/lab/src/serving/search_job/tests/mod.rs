@@ -85,7 +85,8 @@ fn job(context: &JobContext, requests: impl IntoIterator<Item = Request>) -> Sea
 fn assert_exact(context: &JobContext, reply: &Reply) {
     let request = request(reply.id);
     let entries = request.entries.pack().iter();
-    let queries: Vec<_> = entries.map(|it| IndexQuery { query: it.query, threshold: 0 }).collect();
+    let queries: Vec<_> =
+        entries.map(|it| IndexQuery { query: it.query, threshold: 0, bars: &[] }).collect();
     let (mut expected, options) = (Vec::new(), &request.params.options);
     let emit = |number, hit: HitRef<'_>| expected.push((number as u8, Hit::from(hit)));
     let scope = Scope::EVERYTHING;
