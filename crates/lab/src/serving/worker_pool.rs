@@ -141,7 +141,12 @@ impl WorkerPool {
         if is_behind || queue.jobs.iter().filter(is_ahead).count() >= MAX_QUEUED_JOBS {
             return search_job.refuse(Reason::Overloaded);
         }
-        queue.jobs.push_back(QueuedJob { search_job: Arc::new(search_job), next: first });
+        // Only the last, so that a request overtakes none that came before it.
+        let waiting = queue.jobs.back_mut().filter(|job| job.next == 0 && first == 0);
+        match waiting.and_then(|job| Arc::get_mut(&mut job.search_job)) {
+            Some(waiting) if waiting.may_join(&search_job) => waiting.join(search_job),
+            _ => queue.jobs.push_back(QueuedJob { search_job: Arc::new(search_job), next: first }),
+        }
         self.call_one_more(&mut queue);
     }
 

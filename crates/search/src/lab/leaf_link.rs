@@ -222,6 +222,16 @@ fn spectra_of(request: &Request) -> u32 {
     request.entries.len().max(request.params.work.sequences().len()) as u32
 }
 
+impl Request {
+    /// Whether a lab's one search may serve both this and the `other`, unless that is costly.
+    pub fn is_searched_like(&self, other: &Request) -> bool {
+        self.targets[0].pin == other.targets[0].pin
+            && self.params.options == other.params.options
+            && self.params.context == other.params.context
+            && !self.params.work.is_lookup()
+    }
+}
+
 impl FrameActions {
     fn add_to_log(&mut self, request: &Request, verdict: Result<u64, Reason>) {
         let outcome = match verdict {
@@ -239,12 +249,7 @@ impl FrameActions {
 
     /// The first group usually gets all of a frame's requests, so it has room for that many.
     fn add_search(&mut self, request: Request, message_count: usize) {
-        let is_alike = |group: &&mut Vec<Request>| {
-            group[0].targets[0].pin == request.targets[0].pin
-                && group[0].params.options == request.params.options
-                && group[0].params.context == request.params.context
-                && !group[0].params.work.is_lookup()
-        };
+        let is_alike = |group: &&mut Vec<Request>| group[0].is_searched_like(&request);
         match self.searches.iter_mut().find(is_alike).filter(|_| !request.params.is_costly()) {
             Some(group) => group.push(request),
             None => {

@@ -14,7 +14,7 @@ impl SearchJob {
     /// Claims what a costly job usually takes by its end, so that it is refused before its work.
     pub fn claim_memory(&self) -> bool {
         let each = self.context.snapshot.spectra().min(self.options().k.into()) as usize;
-        let bytes = self.requests[0].rough_bytes() + self.entries.len() * each * USUAL_HIT_BYTES;
+        let bytes = self.requests[0].rough_bytes() + self.entry_count * each * USUAL_HIT_BYTES;
         let mut progress = self.progress.lock();
         progress.memory = self.context.memory.claim(self.researcher(), bytes);
         progress.memory.is_some()

@@ -1,5 +1,6 @@
 //! A job's part in the [`Turns`] of the ordinary threads.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -15,8 +16,9 @@ impl SearchJob {
         if !self.requests.iter().any(|request| turns.must_give_way(request, now)) {
             return vec![self];
         }
-        let (apart, rest): (Vec<_>, Vec<_>) =
-            self.requests.into_iter().partition(|request| turns.must_give_way(request, now));
+        let (apart, rest): (Vec<_>, Vec<_>) = Arc::unwrap_or_clone(self.requests)
+            .into_iter()
+            .partition(|request| turns.must_give_way(request, now));
         let jobs = rest.chunks(usize::MAX).chain(apart.chunks(1));
         jobs.map(|it| SearchJob::arrived_at(self.arrival, it.to_vec(), self.context.clone(), None))
             .collect()

@@ -2,13 +2,15 @@
 
 mod claiming;
 mod giving_way;
+mod joining;
 mod lookup;
+mod queries;
 mod sightings;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use context::ContextTable;
@@ -19,6 +21,7 @@ use search::{
 };
 use spectra::{HitRef, Month, SearchOptions, is_public_usi};
 
+use self::queries::{JobQueries, JobQuery, entry_count};
 use super::cancellation::Cancellations;
 use super::capacity_report::Effort;
 use super::long_replies::LongReplies;
@@ -67,12 +70,12 @@ pub enum Unfinished {
 
 /// Invariant: all requests have one target, and the same pin, options and filter.
 pub struct SearchJob {
-    requests: Vec<Request>,
+    requests: Arc<Vec<Request>>,
     /// For each request, when the leaf has no more use for a reply.
     expiries: Vec<Instant>,
-    /// For sheets, in order of charge and precursor, so that neighbours read the same memory. A scan
-    /// gains nothing by that, and reads a frame more quickly from end to end.
-    entries: Vec<JobQuery>,
+    entry_count: usize,
+    /// They are parsed when the first part is searched. Until then, more requests may join.
+    queries: OnceLock<JobQueries>,
     context: JobContext,
     pub arrival: Instant,
     progress: Mutex<Progress>,
@@ -81,14 +84,6 @@ pub struct SearchJob {
     /// Other jobs have taken over its requests.
     is_replaced: AtomicBool,
     gives_way: AtomicBool,
-}
-
-/// Where to find one of the job's queries.
-#[derive(Clone, Copy)]
-struct JobQuery {
-    /// The place of its request in the job, and its own place in that request.
-    owner: u32,
-    place: u8,
 }
 
 #[derive(Default)]
@@ -133,19 +128,12 @@ impl SearchJob {
         context: JobContext,
         cancelled: Option<Arc<AtomicBool>>,
     ) -> SearchJob {
-        let mut entries = Vec::with_capacity(requests.iter().map(|one| one.entries.len()).sum());
-        for (request, owner) in requests.iter().zip(0..) {
-            let places = 0..request.entries.len();
-            entries.extend(places.map(|place| JobQuery { owner, place: place as u8 }));
-        }
-        if context.snapshot.has_sheets() {
-            entries.sort_by_cached_key(|entry| entry.precursor(&requests));
-        }
         let expiry = |request: &Request| arrival + Duration::from_millis(request.budget_ms.into());
         SearchJob {
             expiries: requests.iter().map(expiry).collect(),
-            requests,
-            entries,
+            entry_count: entry_count(&requests),
+            requests: Arc::new(requests),
+            queries: OnceLock::new(),
             context,
             arrival,
             progress: Mutex::default(),
@@ -197,23 +185,31 @@ impl SearchJob {
     }
 
     pub fn entry_count(&self) -> usize {
-        self.entries.len()
+        self.entry_count
     }
 
     /// The entries to search in one go. The dearer the options, the fewer.
     pub fn part_from(&self, first: usize) -> Range<usize> {
-        let length = (PART_ENTRIES / relative_cost(self.options())).ceil() as usize;
-        first..self.entries.len().min(first + length)
+        first..self.entry_count.min(first + self.part_entries())
+    }
+
+    fn part_entries(&self) -> usize {
+        (PART_ENTRIES / relative_cost(self.options())).ceil() as usize
+    }
+
+    fn queries(&self) -> &[JobQuery<'_>] {
+        let parse = || JobQueries::of(self.requests.clone(), self.context.snapshot.has_sheets());
+        self.queries.get_or_init(parse).all()
     }
 
     /// Whether it has only one part.
     pub fn is_short(&self) -> bool {
-        self.part_from(0).end == self.entries.len()
+        self.part_from(0).end == self.entry_count
     }
 
     /// The pairs of an entry and a spectrum that the widest search would score.
     pub fn most_candidates(&self) -> u64 {
-        self.entries.len() as u64 * self.context.snapshot.spectra()
+        self.entry_count as u64 * self.context.snapshot.spectra()
     }
 
     fn options(&self) -> &SearchOptions {
@@ -233,11 +229,10 @@ impl SearchJob {
         let (mut owners, mut entries) =
             (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
         let mut last_expiry = started;
-        for &JobQuery { owner, place } in &self.entries[part.clone()] {
+        for &JobQuery { owner, entry } in &self.queries()[part.clone()] {
             let expiry = self.expiries[owner as usize];
             if started < expiry {
                 let request = &self.requests[owner as usize];
-                let entry = request.entries.pack().entry(place.into());
                 last_expiry = last_expiry.max(expiry);
                 owners.push((owner, request.targets[0].ordinal, entry.number));
                 entries.push(IndexQuery {
@@ -326,13 +321,13 @@ impl SearchJob {
             self.refuse(Reason::Overloaded);
             return Ok(());
         }
-        for &JobQuery { owner, .. } in &self.entries[part.clone()] {
+        for &JobQuery { owner, .. } in &self.queries()[part.clone()] {
             if outcome.is_err() || self.expiries[owner as usize] <= started {
                 progress.too_late.insert(owner);
             }
         }
         progress.entries_done += part.len();
-        if progress.entries_done == self.entries.len() {
+        if progress.entries_done == self.entry_count {
             let hits =
                 MixedHits::sort_out(&std::mem::take(&mut progress.found), self.requests.len());
             let too_late = std::mem::take(&mut progress.too_late);
@@ -369,13 +364,6 @@ impl SearchJob {
         if !short.is_empty() {
             (self.context.replies)(short);
         }
-    }
-}
-
-impl JobQuery {
-    fn precursor(&self, requests: &[Request]) -> u64 {
-        let query = requests[self.owner as usize].entries.pack().entry(self.place.into()).query;
-        u64::from(query.charge()) << 32 | u64::from(query.key())
     }
 }
 

@@ -63,7 +63,7 @@ impl SearchJob {
         progress.too_late.extend(found.is_none().then_some(0));
         progress.tallies.extend(found.into_iter().flatten());
         progress.entries_done += part.len();
-        if progress.entries_done < self.entries.len() {
+        if progress.entries_done < self.entry_count {
             return;
         }
         let Progress { tallies, too_late, .. } = &mut *progress;

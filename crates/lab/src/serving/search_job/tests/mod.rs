@@ -10,6 +10,7 @@ use crate::serving::search_threads::SearchThreads;
 use crate::serving::worker_pool::{SearchCost, WorkerPool};
 
 mod fairness;
+mod joining;
 mod sightings;
 mod waiting;
 
@@ -116,7 +117,8 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
     let (context, replies) = lab(index);
     let expired = Request { budget_ms: 0, ..request(3) };
     let job = job(&context, [request(1), request(2), expired, request(4)]);
-    assert_eq!(job.entries.is_sorted_by_key(|entry| entry.precursor(&job.requests)), is_sorted);
+    let precursor = |it: &JobQuery<'_>| (it.entry.query.charge(), it.entry.query.key());
+    assert_eq!(job.queries().is_sorted_by_key(precursor), is_sorted);
     assert!(job.part_from(0).len() < 100, "each request is spread over many parts");
     let threads = SearchThreads::new(3);
     threads.search(job);
