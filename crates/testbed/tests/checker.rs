@@ -147,14 +147,14 @@ fn late_answers_and_improper_refusals_are_caught() {
 fn an_answer_that_is_read_late_is_not_good() {
     let mut record = honest();
     record.searches[0].finished = seconds(21.1);
-    assert_eq!(check(&record).shortfalls[&Shortfall::Late], 1);
+    assert_eq!(check(&record).shortfalls()[&Shortfall::Late], 1);
 }
 
 #[test]
 fn only_a_recent_fault_excuses_a_missing_lab() {
     let mut record = record(&[("a", 2)], &["b"]);
     record.lab_faults = vec![("b".into(), seconds(2.0)..seconds(14.9))];
-    assert_eq!(check(&record).shortfalls[&Shortfall::HealthyLabMissing], 1);
+    assert_eq!(check(&record).shortfalls()[&Shortfall::HealthyLabMissing], 1);
     record.lab_faults = vec![("b".into(), seconds(2.0)..seconds(15.1))];
     assert_eq!(check(&record).good, 1);
 }

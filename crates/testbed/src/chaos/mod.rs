@@ -81,7 +81,7 @@ impl ChaosOptions {
     }
 }
 
-/// Builds a new mesh in `dir`, and leaves the nodes' logs and its own, `chaos.log`, there.
+/// Builds a new mesh in `dir`, and leaves the nodes' logs and its own, `chaos.log` and `lost.log`, there.
 pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::Result<Report> {
     let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
     anyhow::ensure!(is_new, "{} is not empty; a run needs a mesh with no history", dir.display());
@@ -154,7 +154,10 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
         stage.all_labs().map(|lab| (lab.listed.name.clone(), lab.nodes.len())).collect();
     drop(stage);
     let (seed, slack) = (options.seed, Duration::from_millis(options.deadline_slack_ms));
-    Ok(tokio::task::spawn_blocking(move || verdict::judge(seed, history, &labs, slack)).await?)
+    let judging = tokio::task::spawn_blocking(move || verdict::judge(seed, history, &labs, slack));
+    let report = judging.await?;
+    std::fs::write(dir.join("lost.log"), &report.lost_batches)?;
+    Ok(report)
 }
 
 /// Every member's node is healthy and lists what was acknowledged, and every gateway finds all of it.

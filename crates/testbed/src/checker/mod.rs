@@ -5,7 +5,7 @@ mod freshness;
 mod listing;
 mod violation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -80,13 +80,37 @@ pub struct Verdict {
     /// Batches sent to a working gateway.
     pub judged: u64,
     pub good: u64,
-    pub shortfalls: BTreeMap<Shortfall, u64>,
+    /// The others that were judged.
+    pub lost: Vec<LostBatch>,
     pub violations: Vec<Violation>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LostBatch {
+    pub sent: Duration,
+    pub shortfall: Shortfall,
+    /// The healthy labs that its answer lacks, each with the reason that it gives.
+    pub missing: BTreeMap<String, String>,
 }
 
 impl Verdict {
     pub fn good_share(&self) -> f64 {
         self.good as f64 / self.judged.max(1) as f64
+    }
+
+    pub fn shortfalls(&self) -> BTreeMap<Shortfall, u64> {
+        let mut counts = BTreeMap::new();
+        self.lost.iter().for_each(|batch| *counts.entry(batch.shortfall).or_default() += 1);
+        counts
+    }
+
+    /// For how many batches a healthy lab was missing with each reason.
+    pub fn missing_reasons(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::new();
+        for reason in self.lost.iter().flat_map(|it| BTreeSet::from_iter(it.missing.values())) {
+            *counts.entry(reason.clone()).or_default() += 1;
+        }
+        counts
     }
 
     /// Adds the verdict on other searches of the same run. What both say of deposits counts once.
@@ -95,9 +119,7 @@ impl Verdict {
         self.checked += other.checked;
         self.judged += other.judged;
         self.good += other.good;
-        for (shortfall, count) in other.shortfalls {
-            *self.shortfalls.entry(shortfall).or_default() += count;
-        }
+        self.lost.append(&mut other.lost);
         other.violations.retain(|violation| !self.violations.contains(violation));
         self.violations.append(&mut other.violations);
     }
@@ -127,6 +149,7 @@ pub fn check(record: &Record) -> Verdict {
     let inexact = check_hits(record, &oracle, &mut verdict);
     for (number, (search, inexact)) in record.searches.iter().zip(inexact).enumerate() {
         let mut violations = Vec::from_iter(check_timing(search, record.deadline_slack));
+        let mut missing = BTreeMap::new();
         let mut shortfall = match &search.outcome {
             Outcome::Nothing(_) => Some(Shortfall::NoAnswer),
             Outcome::Refusal { .. } => Some(Shortfall::Refused),
@@ -142,8 +165,12 @@ pub fn check(record: &Record) -> Verdict {
                         if search.finished.saturating_sub(search.scheduled) > GOOD_WAIT {
                             Some(Shortfall::Late)
                         } else {
-                            let mut missed = listing.healthy_but_missing(&faults, during);
-                            missed.next().map(|_| Shortfall::HealthyLabMissing)
+                            for lab in listing.healthy_but_missing(&faults, during) {
+                                let name = &members.names()[lab];
+                                let reason = answer.coverage.missing.get(name).cloned();
+                                missing.insert(name.clone(), reason.unwrap_or_default());
+                            }
+                            (!missing.is_empty()).then_some(Shortfall::HealthyLabMissing)
                         }
                     }
                 }
@@ -157,7 +184,9 @@ pub fn check(record: &Record) -> Verdict {
             verdict.judged += 1;
             match shortfall {
                 None => verdict.good += 1,
-                Some(shortfall) => *verdict.shortfalls.entry(shortfall).or_default() += 1,
+                Some(shortfall) => {
+                    verdict.lost.push(LostBatch { sent: search.sent, shortfall, missing })
+                }
             }
         }
         verdict.violations.extend(violations.into_iter().map(|Violation { promise, detail }| {

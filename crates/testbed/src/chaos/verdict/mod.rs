@@ -15,7 +15,9 @@ use super::history::{Attempt, Blow, History};
 use super::losses::Numberings;
 use super::removals::{self, Removal};
 use super::schedule::{Harm, Track};
-use crate::checker::{Outcome, Promise, RECOVERY, Record, SentSearch, Shortfall, Violation};
+use crate::checker::{
+    LostBatch, Outcome, Promise, RECOVERY, Record, SentSearch, Shortfall, Violation,
+};
 
 /// Refusing everything, or covering nothing, keeps every promise. These floors rule that out.
 const FLOOR: f64 = 0.9;
@@ -56,6 +58,11 @@ pub struct Report {
     pub judged_batches: u64,
     pub good_share: f64,
     pub shortfalls: BTreeMap<Shortfall, u64>,
+    /// For how many batches a healthy lab was missing with each reason.
+    pub missing_reasons: BTreeMap<String, u64>,
+    /// A line for each batch that was not good, with the second in which it was sent.
+    #[serde(skip)]
+    pub lost_batches: String,
     /// The longest that a batch was sent after its time. It excuses nothing, but a high figure
     /// says that the machine was too busy to offer the load.
     pub worst_client_lag_ms: u128,
@@ -124,8 +131,14 @@ pub fn judge(
         deadline_slack,
         ..Record::default()
     };
-    let verdict =
+    let gateways = BTreeMap::from_iter(searches.iter().map(|(at, it)| (it.sent, at.clone())));
+    let mut verdict =
         answers::check(&setting, &Numberings::new(&files, &withdrawals, &losses), searches);
+    verdict.lost.sort_by_key(|batch| batch.sent);
+    let lost_batches = String::from_iter(verdict.lost.iter().map(|batch| {
+        let LostBatch { sent, shortfall, missing } = batch;
+        format!("{:8.3} {} {shortfall:?} {missing:?}\n", sent.as_secs_f64(), gateways[sent])
+    }));
     violations.extend(verdict.violations.iter().cloned());
 
     let judged: Vec<_> = first_attempts
@@ -183,7 +196,9 @@ pub fn judge(
         checked: verdict.checked,
         judged_batches: verdict.judged,
         good_share: verdict.good_share(),
-        shortfalls: verdict.shortfalls,
+        shortfalls: verdict.shortfalls(),
+        missing_reasons: verdict.missing_reasons(),
+        lost_batches,
         worst_client_lag_ms,
         deposits: files.len(),
         withdrawals: withdrawals.len(),
