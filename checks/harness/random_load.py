@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 from .bulk_spectra import common_queries
 from .ports import split
 from .scene import Scene
+from .spectra import Spectrum
 from .wire import message
 
 
@@ -26,12 +27,12 @@ class Outcome(NamedTuple):
 
 
 class Load:
-    """Default searches, until `stop` or for `seconds`."""
+    """Default searches of these `spectra`, or of so many random ones, until `stop` or for `seconds`."""
 
-    def __init__(self, mesh: Scene, rate: float, spectra: int = 20, researchers: Iterable[int] | None = None, url: str | None = None,
-                 seconds: float = 600, own_connections: bool = False) -> None:
+    def __init__(self, mesh: Scene, rate: float, spectra: int | list[Spectrum] = 20, researchers: Iterable[int] | None = None,
+                 url: str | None = None, seconds: float = 600, own_connections: bool = False) -> None:
         self.tokens = [mesh.token(one) for one in researchers or range(len(mesh.layout["researchers"]))]
-        self.bodies = [json.dumps({"spectra": common_queries(spectra)}).encode() for _ in range(20)]
+        self.bodies = [json.dumps({"spectra": common_queries(spectra) if isinstance(spectra, int) else spectra}).encode() for _ in range(20)]
         self.address, self.own_connections = split((url or mesh.layout["gateways"][0]).removeprefix("http://")), own_connections
         self.idle: dict[str | None, list[tuple[asyncio.StreamReader, asyncio.StreamWriter]]] = {}
         self.outcomes: list[Outcome] = []

@@ -57,8 +57,10 @@ use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::{Endpoint, Result, socket, tls};
 
 const MAX_CONNECTIONS: usize = 8192;
-/// Each connection's buffer, and so the longest head of a request.
-const READ_BUFFER_BYTES: usize = 16 << 10;
+/// The longest head of a request, and the usual buffer of a connection.
+const HEAD_BYTES: usize = 16 << 10;
+/// Each piece of a body costs a call and a pass through the handler.
+const LARGE_BUFFER_BYTES: usize = 64 << 10;
 /// For a TLS handshake or a request's head, and so also for an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
 const CERTIFICATE_REFRESH: Duration = Duration::from_secs(10);
@@ -85,6 +87,7 @@ pub struct HttpListener {
     connections: ConnectionLimit,
     identify: Identify,
     lapses: Option<Arc<Mutex<Lapses>>>,
+    buffer_bytes: usize,
 }
 
 struct Https {
@@ -105,13 +108,20 @@ impl HttpListener {
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
         let connections = ConnectionLimit::new(within_open_file_limit(MAX_CONNECTIONS, 2));
-        Ok(Self { socket, address, https, connections, identify: Arc::new(|_| None), lapses: None })
+        let (identify, lapses): (Identify, _) = (Arc::new(|_| None), None);
+        Ok(Self { socket, address, https, connections, identify, lapses, buffer_bytes: HEAD_BYTES })
     }
 
     /// For a port whose requests have deadlines: one that came while this process was paused has
     /// the start of that pause as its [`Arrival`]. It takes a timer that never rests.
     pub fn noting_pauses(self) -> Self {
         Self { lapses: Some(Lapses::watch()), ..self }
+    }
+
+    /// For a port that must refuse many large bodies cheaply. A connection that has carried one takes
+    /// four times the memory.
+    pub fn with_large_buffers(self) -> Self {
+        Self { buffer_bytes: LARGE_BUFFER_BYTES, ..self }
     }
 
     /// Tells whose connection is whose. When the port is full, anonymous ones are closed first.
@@ -173,6 +183,7 @@ impl HttpListener {
         let acceptor = self.https.as_mut().map(Https::acceptor);
         let (router, shutdown) = (router.clone(), shutdown.child());
         let (identify, lapses) = (self.identify.clone(), self.lapses.clone());
+        let buffer_bytes = self.buffer_bytes;
         tokio::spawn(async move {
             let outlet = Outlet::of(&socket);
             let is_own = |own: SocketAddr| own.ip() == from.ip();
@@ -191,6 +202,7 @@ impl HttpListener {
                 identify,
                 router,
                 shutdown,
+                buffer_bytes,
             };
             let serve = async {
                 let refusal = match acceptor {
@@ -239,6 +251,7 @@ struct Served {
     identify: Identify,
     router: Router,
     shutdown: Shutdown,
+    buffer_bytes: usize,
 }
 
 /// Returns the refusal to end with, if a response has expired.
@@ -276,6 +289,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         identify,
         router,
         shutdown,
+        buffer_bytes,
     } = served;
     let stopping = shutdown.begun.clone();
     let previous_arrival = Mutex::new(None);
@@ -308,7 +322,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
     });
     let mut builder = http1::Builder::new();
     builder.timer(CountdownTimer::new()).header_read_timeout(HEAD_TIMEOUT);
-    builder.max_buf_size(READ_BUFFER_BYTES).writev(true);
+    builder.max_header_size(HEAD_BYTES).max_buf_size(buffer_bytes).writev(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if stopping.run_until_cancelled(&mut connection).await.is_none()
         && Countdown::new(TIME_TO_READ).limit(&mut connection).await.is_none()

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use api::{Problem, Refusal};
 use axum::Extension;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
@@ -103,9 +103,12 @@ impl Caller {
         self.gzip.is_accepted
     }
 
-    /// Refuses a batch before it is read, if the mesh is too full for it. Otherwise gives the body back.
+    /// Refuses a batch before it is read, if the gateway or the mesh is too full for it. Otherwise
+    /// gives the body back.
     pub async fn admit(&mut self, gateway: &Gateway, body: Body) -> Result<Body, Problem> {
-        match gateway.driver.handle(|waiters, now| waiters.admit(&self.researcher, now)) {
+        let bytes = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
+        let admit = |()| gateway.driver.handle(|waiters, now| waiters.admit(&self.researcher, now));
+        match gateway.shares.turns.refuse_if_full(&self.researcher, bytes).and_then(admit) {
             Ok(priority) => self.priority = priority,
             Err(refusal) => return request_body::discard(body).await.and(Err(refusal)),
         }
@@ -127,7 +130,7 @@ impl Caller {
         }
         let work = bytes.len().max(inflated.unwrap_or(0));
         let parse = || parse(&gzip::inflate(&bytes, inflated)?);
-        gateway.shares.parse(&self.researcher, work, parse).await
+        gateway.shares.turns.parse(&self.researcher, work, parse).await
     }
 
     /// A response that is written before the deadline, or else replaced by a refusal.

@@ -66,10 +66,8 @@ async fn collect_by<T>(
         Ok(false)
     };
     let slices = async {
-        while shares.parse(researcher, 0, || refuse_after(end).and_then(|()| leaves_more())).await?
-        {
-            tokio::task::yield_now().await;
-        }
+        let mut slice = || refuse_after(end).and_then(|()| leaves_more());
+        while shares.turns.go_on(researcher, 0, &mut slice).await? {}
         Ok::<(), Problem>(())
     };
     tokio::time::timeout_at(end.into(), slices).await.map_err(|_| too_late())??;
@@ -107,8 +105,8 @@ pub(super) async fn q_values(
         caller.memory.resize(bytes).map_err(out_of_memory)?;
         let count = || Ok(to_json(&QValuesAnswer { results: identify::q_values(&winners, fdr) }));
         let json = match winners.len() {
-            ..=FEW_WINNERS => gateway.shares.parse(&caller.researcher, bytes, count).await?,
-            _ => gateway.shares.at_leisure(&caller.researcher, count).await?,
+            ..=FEW_WINNERS => gateway.shares.turns.parse(&caller.researcher, bytes, count).await?,
+            _ => gateway.shares.turns.at_leisure(&caller.researcher, count).await?,
         };
         caller.reply(json)
     });

@@ -74,7 +74,7 @@ pub(super) async fn one(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let (wanted, options) =
-            gateway.shares.parse(&caller.researcher, 0, || read_query(query)).await?;
+            gateway.shares.turns.parse(&caller.researcher, 0, || read_query(query)).await?;
         drop(caller.admit(gateway, body).await?);
         let work = match &wanted {
             Wanted::Modified(peptide, _) => Work::Lookup(peptide.into()),
@@ -90,7 +90,8 @@ pub(super) async fn one(
             finding.warnings.extend(has_lost_contexts(&answer).then(|| LOST_CONTEXTS.to_owned()));
             Ok::<_, Problem>(answer::lookup_to_json(&answer, finding, view))
         };
-        let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
+        let json =
+            gateway.shares.turns.go_on(&caller.researcher, work_to_write(&answer), write).await?;
         caller.reply_by(deadline, json)
     });
     gateway.batches.count(answering.await)
@@ -121,7 +122,8 @@ pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) 
                 view,
             ))
         };
-        let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
+        let json =
+            gateway.shares.turns.go_on(&caller.researcher, work_to_write(&answer), write).await?;
         caller.reply_by(deadline, json)
     });
     gateway.batches.count(answering.await)
@@ -134,8 +136,11 @@ pub(super) async fn digest(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let request = caller.read(gateway, body, read_digest_request).await?;
-        let json =
-            gateway.shares.at_leisure(&caller.researcher, || digest_to_json(&request)).await?;
+        let json = gateway
+            .shares
+            .turns
+            .at_leisure(&caller.researcher, || digest_to_json(&request))
+            .await?;
         caller.reply(json)
     });
     answering.await

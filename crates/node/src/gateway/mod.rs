@@ -30,6 +30,7 @@ mod search_endpoint;
 mod selection;
 mod sightings_endpoint;
 mod top_hit_counts;
+mod turns;
 mod waiters;
 mod warming_up;
 mod web;
@@ -155,7 +156,8 @@ pub async fn run(
     tokio::spawn(tree::keep_linked(tree, endpoint.clone(), Regionals(gateway.driver.clone())));
 
     warming_up::wait(&gateway).await;
-    let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?.noting_pauses();
+    let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    let mut listener = listener.noting_pauses().with_large_buffers();
     if let Some(files) = &config.tls {
         listener = listener.with_tls(files.clone())?;
     }

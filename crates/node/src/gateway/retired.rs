@@ -84,7 +84,7 @@ pub(super) async fn list(
             let retired = known.iter().find_map(|retired| at_version(retired, &version))?.to_vec();
             Some(serde_json::to_vec(&RetiredList { retired }).expect("it is plain data"))
         };
-        let json = gateway.shares.parse(&caller.researcher, bytes, || Ok(write())).await?;
+        let json = gateway.shares.turns.parse(&caller.researcher, bytes, || Ok(write())).await?;
         caller.reply(json.ok_or_else(|| {
             Problem::not_found(
                 "this gateway knows no such list; ask the one that gave the answer, or search again",

@@ -51,9 +51,15 @@ pub(super) async fn answer(State(gateway): State<Arc<Gateway>>, request: Request
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         let write = || {
             let results = BTreeMap::from([("results", rows_by_spectrum(&answer, &ids)?)]);
-            Ok(answer::counts_to_json(&answer, results, view, api::Declined::of_sightings))
+            Ok::<_, Problem>(answer::counts_to_json(
+                &answer,
+                results,
+                view,
+                api::Declined::of_sightings,
+            ))
         };
-        let json = gateway.shares.parse(&caller.researcher, work_to_write(&answer), write).await?;
+        let json =
+            gateway.shares.turns.go_on(&caller.researcher, work_to_write(&answer), write).await?;
         caller.reply_by(deadline, json)
     });
     gateway.batches.count(answering.await)

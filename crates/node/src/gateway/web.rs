@@ -125,7 +125,8 @@ pub(super) async fn composition(
 ) -> Result<Response, Problem> {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |caller, _| async move {
-        let json = gateway.shares.parse(&caller.researcher, 0, || describe(&proforma)).await?;
+        let json =
+            gateway.shares.turns.parse(&caller.researcher, 0, || describe(&proforma)).await?;
         caller.reply(json)
     });
     answering.await
