@@ -2,10 +2,10 @@
 as operating.md says, with `invite --replace`. There its curator tries to deposit, to withdraw a deposit and to block bo."""
 
 import os
-import shutil
 import time
 from collections.abc import Sequence
 
+from .folders import copy_folder
 from .manual_mesh import founded
 from .operated_mesh import OperatedMesh
 from .silent_cuts import isolate, nft
@@ -50,7 +50,7 @@ def move(registrar_reaches_site: bool = False, checks_removals: bool = False, is
         mesh.join("hill")
         first = mesh.deposit("hill", 1)
         until("the lab is searched", lambda: mesh.search([1], 1, bo)[2] == {1: [("hill", 1)]} and mesh.run("status").returncode == 0)
-        shutil.copytree(mesh.folder / "hill", mesh.folder / "new")
+        copy_folder(mesh.folder / "hill", mesh.folder / "new")
 
         cut_the_site_off(is_total)
         print(mesh.run("status", "--lab", "hill").stdout)

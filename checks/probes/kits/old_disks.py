@@ -1,10 +1,12 @@
 """Copies of the disks of a scene's nodes."""
 import shutil
 
+from checks.harness.folders import copy_folder
+
 
 def back_up(mesh, nodes):
     for node in nodes:
-        shutil.copytree(node["data_dir"], mesh.folder / "backup" / node["name"])
+        copy_folder(node["data_dir"], mesh.folder / "backup" / node["name"])
 
 
 def go_back(mesh, nodes):
