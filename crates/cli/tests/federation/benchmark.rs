@@ -133,6 +133,13 @@ async fn the_shares_of_two_machines_make_one_report() {
     }
 }
 
+#[tokio::test]
+async fn a_machine_prints_its_time_and_nothing_else() {
+    let run = spectramesh("bench machine --spectra 2000").output().await.unwrap();
+    let time: f64 = String::from_utf8_lossy(&run.stdout).trim().parse().unwrap();
+    assert!(run.status.success() && time > 0.0, "{run:?}");
+}
+
 /// The second of five machines has labs, but no gateway and no directory replica.
 #[tokio::test]
 async fn a_machine_that_never_starts_counts_as_missing_and_holds_nobody_up() {

@@ -6,6 +6,7 @@ mod export;
 mod fill;
 mod filters;
 mod first_wave;
+mod machine;
 pub mod mosaic;
 mod process;
 mod report;
@@ -26,6 +27,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spectra::SearchOptions;
 
+pub use machine::{MACHINE_SPECTRA, time_machine};
 pub use report::{Ageing, Arrivals, ConcurrentLabs, Filtered, Growth, Report, Scaling};
 use timing::{Pass, Stand};
 use workload::{Stream, Workload};

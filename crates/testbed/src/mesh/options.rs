@@ -114,6 +114,11 @@ pub struct MeshOptions {
     #[arg(long, help_heading = "Several machines")]
     #[serde(default)]
     pub pack_labs: bool,
+    /// The time that a query takes on each machine, in any unit, as `bench machine` measures it.
+    /// Slow machines then get fewer and larger labs, and no gateway or regional.
+    #[arg(long, value_delimiter = ',', value_name = "TIME", help_heading = "Several machines")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub machine_times: Vec<f64>,
     /// Put each lab's leaves, and each gateway's researchers, on other machines of their region.
     /// Gateways then serve HTTPS.
     // It puts every hop on a real link, which gains realism and no speed. It is off because it
@@ -223,6 +228,12 @@ impl MeshOptions {
             "--lab-sizes must give one size for each of the --labs"
         } else if self.machine >= self.hosts.len().max(1) {
             "--machine must be a place in --hosts, from 0"
+        } else if ![0, self.hosts.len()].contains(&self.machine_times.len())
+            || !self.machine_times.iter().all(|time| time.is_normal() && *time > 0.0)
+        {
+            "--machine-times must give one time above 0 for each machine"
+        } else if !self.machine_times.is_empty() && !self.pack_labs {
+            "--machine-times needs --pack-labs"
         } else {
             return Ok(());
         };
@@ -240,6 +251,7 @@ impl MeshOptions {
                 format!("--mass-slice {}", options.mass_slice.unwrap_or(1.0)),
                 format!("--deposit-size {}", options.deposit_size),
                 format!("--pack-labs {}", if options.pack_labs { "on" } else { "off" }),
+                format!("--machine-times {:?}", options.machine_times),
                 format!("--apart {}", if options.apart { "on" } else { "off" }),
                 format!("--peaks {}", if options.prepared_only() { "prepared" } else { "all" }),
                 format!("--specialists {}", options.specialists),

@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::AddAssign;
 use std::path::Path;
 
-use super::{Duty, Folder, LaunchError, Plan};
+use super::{Duty, Folder, LaunchError, MeshOptions, Plan};
 
 /// A lab takes memory as if it had so many more spectra, because fewer replicates share their peaks,
 const MEMORY_OF_AN_EMPTY_LAB: f64 = 2e6;
@@ -44,31 +44,55 @@ pub(super) fn share_of(duty: &Duty) -> Load {
     Load { memory, cpu }
 }
 
-/// The machine for each lab, given the labs' spectra and what each machine carries already.
-pub(super) fn pack(sizes: &[u64], taken: &[Load]) -> Vec<usize> {
+/// A machine's time for a query, as a share of the mean.
+pub(super) fn slowness(options: &MeshOptions, machine: usize) -> f64 {
+    let times = &options.machine_times;
+    times.get(machine).map_or(1.0, |time| time * times.len() as f64 / times.iter().sum::<f64>())
+}
+
+/// Orders each region's machines so that the quickest get its gateways and regionals, which take its
+/// shelves from opposite ends. Under `--apart` a machine's neighbours matter, so the order stays.
+pub(super) fn shelve(options: &MeshOptions, regions: usize) -> Vec<usize> {
+    let mut shelved = Vec::from_iter(0..options.hosts.len().max(1));
+    if options.machine_times.is_empty() || options.apart {
+        return shelved;
+    }
+    for region in 0..regions {
+        let places = (region..shelved.len()).step_by(regions);
+        let mut machines = Vec::from_iter(places.clone());
+        machines.sort_by(|&a, &b| slowness(options, a).total_cmp(&slowness(options, b)));
+        let with_gateways = machines.len().min(options.gateways_per_region.div_ceil(2) as usize);
+        machines[with_gateways..].reverse();
+        places.zip(machines).for_each(|(place, machine)| shelved[place] = machine);
+    }
+    shelved
+}
+
+/// The machine for each lab, given the labs' spectra.
+pub(super) fn pack(sizes: &[u64], machines: Vec<Machine>) -> Vec<usize> {
     let (spectra, count) = (sizes.iter().sum::<u64>() as f64, sizes.len() as f64);
-    let share = |size: u64, empty: f64| {
-        (size as f64 + empty) * taken.len() as f64 / (spectra + count * empty)
-    };
+    let all = machines.len() as f64;
+    let share = |size: u64, empty: f64| (size as f64 + empty) * all / (spectra + count * empty);
     let labs = sizes.iter().map(|&size| Load {
         memory: share(size, MEMORY_OF_AN_EMPTY_LAB),
         cpu: share(size, CPU_OF_AN_EMPTY_LAB),
     });
-    let machines = taken.iter().map(|&load| Machine { labs: Vec::new(), load });
-    let mut packing = Packing { labs: labs.collect(), machines: machines.collect() };
+    let mut packing = Packing { labs: labs.collect(), machines };
 
     let mut largest_first: Vec<usize> = (0..sizes.len()).collect();
     largest_first.sort_by_key(|&lab| Reverse(sizes[lab]));
     for lab in largest_first {
-        let emptiest = packing.highest(|load| -load.memory);
+        let emptiest = packing.highest(|load, _| -load.memory);
         packing.machines[emptiest].labs.push(lab);
         packing.machines[emptiest].load += packing.labs[lab];
     }
     // That leaves gaps of the smallest lab's size, which exchanges close.
-    packing.even_out(|load| load.memory);
+    packing.even_out(|load, _| load.memory);
     let memory = || packing.machines.iter().map(|machine| machine.load.memory);
-    let most = memory().fold(MOST_MEMORY * memory().sum::<f64>() / taken.len() as f64, f64::max);
-    packing.even_out(|load| if load.memory <= most { load.cpu } else { f64::INFINITY });
+    let most = memory().fold(MOST_MEMORY * memory().sum::<f64>() / all, f64::max);
+    packing.even_out(
+        |load, slowness| if load.memory <= most { load.cpu * slowness } else { f64::INFINITY },
+    );
 
     let mut machine_of_lab = vec![0; sizes.len()];
     for (machine, Machine { labs, .. }) in packing.machines.into_iter().enumerate() {
@@ -77,9 +101,17 @@ pub(super) fn pack(sizes: &[u64], taken: &[Load]) -> Vec<usize> {
     machine_of_lab
 }
 
-struct Machine {
+pub(super) struct Machine {
     labs: Vec<usize>,
     load: Load,
+    slowness: f64,
+}
+
+impl Machine {
+    /// It carries `load` before it gets any lab.
+    pub(super) fn new(load: Load, slowness: f64) -> Machine {
+        Machine { labs: Vec::new(), load, slowness }
+    }
 }
 
 struct Packing {
@@ -88,14 +120,15 @@ struct Packing {
 }
 
 impl Packing {
-    fn highest(&self, cost: impl Fn(Load) -> f64) -> usize {
-        let cost = |&machine: &usize| cost(self.machines[machine].load);
+    fn highest(&self, cost: impl Fn(Load, f64) -> f64) -> usize {
+        let cost =
+            |&machine: &usize| cost(self.machines[machine].load, self.machines[machine].slowness);
         let machines = (0..self.machines.len()).rev();
         machines.max_by(|a, b| cost(a).total_cmp(&cost(b))).expect("there is a machine")
     }
 
     /// Relieves the machine with the highest cost, for as long as an exchange can.
-    fn even_out(&mut self, cost: impl Fn(Load) -> f64 + Copy) {
+    fn even_out(&mut self, cost: impl Fn(Load, f64) -> f64 + Copy) {
         for _ in 0..self.labs.len() {
             let worst = self.highest(cost);
             let Some((given, other, taken)) = self.best_exchange(worst, cost) else { return };
@@ -109,21 +142,21 @@ impl Packing {
     fn best_exchange(
         &self,
         worst: usize,
-        cost: impl Fn(Load) -> f64,
+        cost: impl Fn(Load, f64) -> f64,
     ) -> Option<(Vec<usize>, usize, usize)> {
         /// Less than this may be a rounding error.
         const LEAST_GAIN: f64 = 1e-6;
-        let Machine { labs: ours, load: our_load } = &self.machines[worst];
+        let Machine { labs: ours, load: our_load, slowness } = &self.machines[worst];
         let pairs = (0..ours.len()).flat_map(|a| (0..a).map(move |b| vec![ours[a], ours[b]]));
-        let (mut least, mut best) = (cost(*our_load) - LEAST_GAIN, None);
+        let (mut least, mut best) = (cost(*our_load, *slowness) - LEAST_GAIN, None);
         for given in ours.iter().map(|&lab| vec![lab]).chain(pairs) {
             let offer =
                 given.iter().fold(Load::default(), |sum, &lab| sum.plus(1.0, self.labs[lab]));
             for (other, theirs) in self.machines.iter().enumerate().filter(|(m, _)| *m != worst) {
                 for &taken in &theirs.labs {
                     let moved = offer.plus(-1.0, self.labs[taken]);
-                    let higher =
-                        cost(our_load.plus(-1.0, moved)).max(cost(theirs.load.plus(1.0, moved)));
+                    let higher = cost(our_load.plus(-1.0, moved), *slowness)
+                        .max(cost(theirs.load.plus(1.0, moved), theirs.slowness));
                     if higher < least {
                         (least, best) = (higher, Some((given.clone(), other, taken)));
                     }

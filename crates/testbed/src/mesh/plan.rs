@@ -23,6 +23,8 @@ pub struct Plan {
     pub nodes: Vec<PlannedNode>,
     pub labs: Vec<PlannedLab>,
     slice: Option<MassSlice>,
+    /// The machine on each shelf of each region: first all regions' shelf 0, and so on.
+    shelved: Vec<usize>,
     /// Each machine's ports. They do not overlap, so one host can stand in for several machines.
     ports: Vec<Range<u16>>,
 }
@@ -104,6 +106,7 @@ impl Plan {
             nodes: Vec::new(),
             labs: Vec::new(),
             slice: options.slice(),
+            shelved: packing::shelve(options, regions as usize),
             ports: vec![0..0; options.hosts.len().max(1)],
         };
         // Gateways and regionals take a region's machines from opposite ends.
@@ -181,10 +184,11 @@ impl Plan {
         let seats: Vec<_> = seats_of_region.iter().enumerate().flat_map(of_region).collect();
         let mut taken = vec![packing::Load::default(); self.machines()];
         self.nodes.iter().for_each(|node| taken[node.machine] += packing::share_of(&node.duty));
-        let taken = seats.iter().map(|&(region, seat)| {
-            taken[self.machine_at(region as u32, seats_of_region[region][seat].shelf)]
+        let machines = seats.iter().map(|&(region, seat)| {
+            let machine = self.machine_at(region as u32, seats_of_region[region][seat].shelf);
+            packing::Machine::new(taken[machine], packing::slowness(&self.options, machine))
         });
-        packing::pack(&sizes, &Vec::from_iter(taken)).into_iter().map(|seat| seats[seat]).collect()
+        packing::pack(&sizes, machines.collect()).into_iter().map(|seat| seats[seat]).collect()
     }
 
     /// Returns a seat at each leaf that is a first choice. Every machine has as many.
@@ -227,7 +231,7 @@ impl Plan {
 
     /// `shelf` counts through the machines of the region, and wraps around.
     fn machine_at(&self, region: u32, shelf: u32) -> usize {
-        (shelf * self.regions + region) as usize % self.machines()
+        self.shelved[(shelf * self.regions + region) as usize % self.machines()]
     }
 
     fn add(&mut self, name: String, duty: Duty, region: u32, shelf: u32) -> NodeId {

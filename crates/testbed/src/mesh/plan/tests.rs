@@ -32,9 +32,8 @@ fn a_large_mesh_spreads_evenly_and_keeps_labs_beside_their_leaves() {
     assert!(spectra_on_machine.iter().all(|&spectra| spectra < 1_100_000));
 }
 
-#[test]
-fn packed_labs_even_out_memory_and_cpu_together() {
-    let options = MeshOptions {
+fn full_size() -> MeshOptions {
+    MeshOptions {
         labs: 2000,
         spectra_per_lab: 20_000_000,
         hosts: (0..256).map(|machine| format!("host{machine}")).collect(),
@@ -44,10 +43,13 @@ fn packed_labs_even_out_memory_and_cpu_together() {
         regionals_per_region: 16,
         regionals_per_gateway: Some(3),
         ..Default::default()
-    };
-    let plan = Plan::new(&options).unwrap();
+    }
+}
+
+/// The fullest machine's memory and the busiest one's CPU, against their means.
+fn unevenness(plan: &Plan, times: &[f64]) -> [f64; 2] {
     // In millions of spectra, with what an empty lab and the other nodes take.
-    let (mut memory, mut cpu, mut dialled) = ([0.0; 256], [0.0; 256], [0; 256]);
+    let (mut memory, mut cpu) = ([0.0; 256], [0.0; 256]);
     for node in &plan.nodes {
         cpu[node.machine] += match node.duty {
             Duty::Gateway => 15.0,
@@ -62,14 +64,37 @@ fn packed_labs_even_out_memory_and_cpu_together() {
         memory[node.machine] += lab.collection.prefilled_spectra as f64 / 1e6 + 2.0;
         cpu[node.machine] += lab.collection.prefilled_spectra as f64 / 1e6 + 12.0;
     }
-    let [memory, cpu] = [memory, cpu]
-        .map(|loads| loads.into_iter().fold(0.0, f64::max) * 256.0 / loads.iter().sum::<f64>());
+    cpu.iter_mut().zip(times).for_each(|(cpu, time)| *cpu *= time);
+    [memory, cpu]
+        .map(|loads| loads.into_iter().fold(0.0, f64::max) * 256.0 / loads.iter().sum::<f64>())
+}
+
+#[test]
+fn packed_labs_even_out_memory_and_cpu_together() {
+    let plan = Plan::new(&full_size()).unwrap();
+    let ([memory, cpu], mut dialled) = (unevenness(&plan, &[1.0; 256]), [0; 256]);
     assert!(memory < 1.02 && cpu < 1.01, "the fullest has {memory} of the mean, the busiest {cpu}");
     for gateway in plan.nodes.iter().filter(|node| node.duty == Duty::Gateway) {
         plan.regionals_of(gateway).iter().for_each(|regional| dialled[regional.machine] += 1);
     }
     assert_eq!(dialled, *[[0; 128], [6; 128]].as_flattened());
     assert!(plan.spare_port(255) < 256 * 32);
+}
+
+#[test]
+fn slow_machines_get_less_to_do_and_no_tiers() {
+    let times = Vec::from_iter((0..256).map(|machine| 7.5 + f64::from(machine * 37 % 256) / 85.0));
+    let [_, blind] = unevenness(&Plan::new(&full_size()).unwrap(), &times);
+    let plan = Plan::new(&MeshOptions { machine_times: times.clone(), ..full_size() }).unwrap();
+    let [memory, cpu] = unevenness(&plan, &times);
+    assert!(blind > 1.15 && cpu < 1.03 && memory < 1.02, "{blind}, {cpu}, {memory}");
+    let mut tiers =
+        plan.nodes.iter().filter(|it| matches!(it.duty, Duty::Gateway | Duty::Regional));
+    assert!(tiers.all(|node| times[node.machine] < 9.5));
+
+    for machine_times in [vec![1.0; 255], vec![0.0; 256], vec![f64::NAN; 256]] {
+        assert!(Plan::new(&MeshOptions { machine_times, ..full_size() }).is_err());
+    }
 }
 
 #[test]
