@@ -121,6 +121,7 @@ def run(options):
         os.sched_setaffinity(0, own_cores[split:] or own_cores)
         mesh.arrange(options.tls)
         mesh.layout["has_contexts"], mesh.layout["has_runs"] = options.records or not options.upgrade, options.records or not options.short
+        mesh.layout["has_sightings"] = not options.upgrade
         mesh.layout["has_steady_size"], mesh.layout["has_last_release"] = not options.short, bool(options.upgrade_from)
         mesh.layout["is_upgraded"] = bool(options.upgrade)
         mesh.layout["has_made_up_level"] = bool(options.upgrade) and not options.upgrade_from

@@ -1,7 +1,7 @@
 """The rules for searches and look-ups."""
 from bisect import bisect_left, bisect_right
 
-from . import contexts, data, replacement_rules, sequences, upgrade_rules
+from . import contexts, data, replacement_rules, sequences, sightings, upgrade_rules
 from .lab_rules import is_problem
 from .spans import FRESH, NEVER, RECOVERY, VIEW
 
@@ -116,7 +116,7 @@ def policy(h, ask):
     body, got = ask["body"], ask["got"]
     is_standard = ask["kind"] == "lookup" or data.OPTIONS[ask["options"]][2]
     permitted = {"trusted", "standard"} if is_standard else {"trusted"}
-    for lab in h.labs if ask["stream"] in ("watched", "in_context", "sequences") else [lab for lab, reason in body["coverage"]["missing"].items() if reason == "declined"]:
+    for lab in h.labs if ask["stream"] in ("watched", "in_context", "sequences", "sightings") else [lab for lab, reason in body["coverage"]["missing"].items() if reason == "declined"]:
         possible = h.permissions(lab, ask["researcher"], ask["began"], got)
         if body["coverage"]["missing"].get(lab) == "declined" and possible <= permitted:
             yield "ACC-4", "a lab declined what it allows", got, f"{lab}, to researcher {ask['researcher']}, who is {possible}"
@@ -143,6 +143,8 @@ def exact(h, ask):
             yield "EXA-6", "a wrong count", ask["got"], f"{ask['peptide']}: {given}, not {right}"
     elif [result["id"] for result in body["results"]] != [str(which) for which in ask["which"]]:
         yield "EXA-3", "the results are not those of the spectra", ask["got"], ""
+    elif ask["kind"] == "sightings":
+        yield from sightings.exact(h, ask, live)
     else:
         bounds = is_filtered and h.contexts.matching(ask)
         for which, result in zip(ask["which"], body["results"]):

@@ -89,7 +89,9 @@ class Contexts:
 
 
 def hits_of(body):
-    return [hit for result in body.get("results", ()) for hit in result.get("hits", ())]
+    """A sighting counts as its best match."""
+    best = [{"lab": row["lab"], **row["best"]} for result in body.get("results", ()) for row in result.get("sightings", ())]
+    return [hit for result in body.get("results", ()) for hit in result.get("hits", ())] + best
 
 
 def rows_of(body):

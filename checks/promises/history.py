@@ -36,6 +36,7 @@ class History:
                 self.events[event["event"]].append(event)
         self.index()
         self.oracle = Oracle(self.names)
+        self.dates = {}  # What the first sighting of each deposit said.
         self.contexts = Contexts(self) if self.layout.get("has_contexts") else None
 
     def of(self, kind):

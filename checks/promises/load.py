@@ -95,6 +95,11 @@ class Client:
         return {**self.lookup(), **{key: narrowed[key] for key in ("scope", "counted_by") if key in narrowed}, "sequences": asked,
                 "researcher": self.rng.choice([0, 0, *WATCHED]) if len(asked) <= 10 else 0}
 
+    def sightings(self):
+        options, narrowed = self.rng.choice(["seen", "seen", "seen_loosely", "seen_finely"]), self.rng.choice([self.lookup, self.lookup, self.scoped, self.in_context])()
+        return self.search(options, self.rng.choice([1, 5, 20]), 4, self.rng.choice([1000, 3000]), kind="sightings",
+                           **{key: narrowed[key] for key in ("scope", "counted_by", "researcher") if key in narrowed})
+
     def new_option(self):
         return self.search(self.rng.choice(["default", "floor"]), 5, 2, scope={"from_deposit": self.rng.choice([2, 5, 40])}, expected=400)
 
@@ -127,7 +132,7 @@ class Client:
             where = ";".join(f"{field}={value}" for field, values in ask["scope"].get("where", {}).items() for value in values)
             line += f"&where={quote(where)}" * bool(where) + "&context=true" * ("context" in ask["scope"])
         else:
-            line = "POST /v1/identify" if ask["kind"] == "identify" else "POST /v1/search"
+            line = f"POST /v1/{ask['kind']}" if ask["kind"] in ("identify", "sightings") else "POST /v1/search"
             body = data.batch_bytes(ask["which"], {**data.OPTIONS[ask["options"]][0], **ask["scope"], "deadline_ms": ask["deadline_ms"]})
         return f"{line} HTTP/1.1\r\nHost: mesh\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
@@ -279,6 +284,7 @@ def main_load(layout, shared, folder, seed, number, of):
 def side_load(layout, shared, folder, seed):
     fixed = {"witness": 15, "watched": 12, "scoped": 8, "lookup": 5, "costly": 3, "patient": 2, "identify": 1, "bad": 0.5}
     fixed.update({"in_context": 15, "sequences": 3} if layout["has_contexts"] else {})
+    fixed.update({"sightings": 4} if layout["has_sightings"] else {})
     fixed.update({"new_option": 8} if layout.get("has_made_up_level") else {})
     Client(layout, shared, folder, seed, "side").run({**{stream: (lambda rate=rate: rate) for stream, rate in fixed.items()},
                                                       "hurried": lambda: shared.hurried.value, "large": lambda: shared.large.value})

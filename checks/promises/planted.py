@@ -38,7 +38,7 @@ def miscount(h, ask):
 
 def lose(reason):
     def forge(h, ask):
-        assert ask["stream"] not in ("watched", "in_context", "sequences")  # A lab may truly decline these.
+        assert ask["stream"] not in ("watched", "in_context", "sequences", "sightings")  # A lab may truly decline these.
         assert not h.faults(ask["began"] - 6, ask["got"]) and not ask["scope"] and ask["deadline_ms"] >= 1000 and not h.in_outage(ask["began"] - 20, ask["got"])
         ask["body"]["coverage"]["missing"][ask["body"]["coverage"]["covered"].popitem()[0]] = reason
     return forge
@@ -221,6 +221,22 @@ def a_sequence(ask):
     return next(result["labs"] for result in ask["body"]["results"] if result["labs"])
 
 
+def some_sightings(ask):
+    assert "where" not in ask["scope"]
+    return next(result["sightings"] for result in ask["body"]["results"] if len(result["sightings"]) > 1)
+
+
+def change_a_date(h, ask):
+    h.dates = {deposit: "1999-01" for deposit in h.names if some_sightings(ask)}
+
+
+IN_SIGHTINGS = [
+    ("EXA-12", lambda h, ask: some_sightings(ask).pop()), ("EXA-12", lambda h, ask: some_sightings(ask).reverse()),
+    ("EXA-12", lambda h, ask: some_sightings(ask)[0].update(spectra=some_sightings(ask)[0]["spectra"] + 1)),
+    ("EXA-12", lambda h, ask: some_sightings(ask)[0]["best"].update(index=-1)), ("EXA-13", change_a_date),
+]
+
+
 def change_a_run(change):
     def forge(h):
         run = copy.deepcopy(next(run for run in h.of("run") if run["written"] and run["written"]["status"] == "complete"))
@@ -350,7 +366,7 @@ def judge_forged(place):
 def plant(h):
     """(planted, caught)"""
     has_runs = bool(h.layout.get("has_runs"))
-    outcomes = [*plant_in_answers(h, "search-side-*", IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts)),
+    outcomes = [*plant_in_answers(h, "search-side-*", IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts) + IN_SIGHTINGS * bool(h.layout.get("has_sightings"))),
                 *plant_in_answers(h, "search-runs-*", IN_BATCHES_OF_RUNS * has_runs)]
     global HISTORY, FORGERIES, QUICKEST_FIRST  # Forked workers share them.
     HISTORY, FORGERIES = h, IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts) + IN_RUNS * has_runs
