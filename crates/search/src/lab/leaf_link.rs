@@ -207,7 +207,8 @@ impl LeafLink {
         state.lease.check_contexts(request, waiting.round)?;
         let BatchParams { researcher, batch, spectra, .. } = &*request.params;
         let spectra = u32::from(*spectra).max(spectra_of(request));
-        if !has_budget || request.entries.is_empty() {
+        // `follow` asks again and again, and must have its budget left for a lab's first deposit.
+        if !has_budget || request.entries.is_empty() || request.targets[0].pin.deposits == 0 {
             return Ok(0);
         }
         if request.budget_ms == 0 {
