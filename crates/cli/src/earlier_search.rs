@@ -96,7 +96,20 @@ impl EarlierSearch {
 
     /// The earlier search, but for the options that `given` has.
     pub fn repeat(&self, given: SearchRequest) -> SearchRequest {
-        let saved = self.options.as_ref().map(|saved| saved.request.clone()).unwrap_or_default();
+        self.repeat_as(false, given)
+    }
+
+    pub fn repeat_for_sightings(&self, given: SearchRequest) -> SearchRequest {
+        self.repeat_as(true, given).for_sightings()
+    }
+
+    /// Of the other kind of request, only the choice of deposits is taken over.
+    fn repeat_as(&self, is_for_sightings: bool, given: SearchRequest) -> SearchRequest {
+        let mut saved = self.options.as_ref().map(|it| it.request.clone()).unwrap_or_default();
+        if saved.is_for_sightings() != is_for_sightings {
+            saved =
+                SearchRequest { after: saved.after, filter: saved.filter, ..Default::default() };
+        }
         // A tolerance in either unit replaces the saved one.
         let either = |given, saved| if given == (None, None) { saved } else { given };
         let (precursor_ppm, precursor_da) = either(
@@ -117,7 +130,7 @@ impl EarlierSearch {
             fragment_da,
             fragment_ppm,
             min_score: given.min_score.or(saved.min_score),
-            min_matched_peaks: given.min_matched_peaks,
+            min_matched_peaks: given.min_matched_peaks.or(saved.min_matched_peaks),
             deadline_ms: given.deadline_ms.or(saved.deadline_ms),
             // The earlier choice of labs is in its coverage.
             labs: given.labs,

@@ -10,7 +10,7 @@ pub struct Tolerances {
     /// The precursor tolerance in m/z, in place of ppm.
     #[arg(long, value_name = "DA")]
     precursor_da: Option<f64>,
-    /// By how many isotope peaks a precursor may be off [default: 0 in search, 0,1,2 in identify].
+    /// By how many isotope peaks a precursor may be off [default: 0 in search, 0,1,2 in identify, -2,-1,0,1,2 in seen].
     #[arg(long, value_name = "LIST", value_delimiter = ',', allow_hyphen_values = true)]
     isotope_errors: Option<Vec<i64>>,
     /// The fragment tolerance in m/z, plus or minus; 0.5 for an ion trap [default: 0.02].

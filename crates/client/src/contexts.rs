@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use api::{ContextFields, DepositContexts, Hit, LabCount};
+use api::{ContextFields, DepositContexts, Hit, LabCount, Sighting};
 use context::{Field, in_words};
 
 use crate::printable;
@@ -25,13 +25,40 @@ pub fn describe_context(context: Option<&ContextFields>) -> String {
     }
 }
 
-pub fn context_of<'a>(hit: &Hit, deposits: &'a DepositContexts) -> Option<&'a ContextFields> {
-    deposits.get(&hit.lab)?.get(&hit.deposit.to_string())
+/// What names one deposit.
+pub trait FromDeposit {
+    fn lab_and_deposit(&self) -> (&str, u32);
+}
+
+impl FromDeposit for (&str, u32) {
+    fn lab_and_deposit(&self) -> (&str, u32) {
+        *self
+    }
+}
+
+impl FromDeposit for Hit {
+    fn lab_and_deposit(&self) -> (&str, u32) {
+        (&self.lab, self.deposit)
+    }
+}
+
+impl FromDeposit for Sighting {
+    fn lab_and_deposit(&self) -> (&str, u32) {
+        (&self.lab, self.best.deposit)
+    }
+}
+
+pub fn context_of<'a>(
+    found: &impl FromDeposit,
+    deposits: &'a DepositContexts,
+) -> Option<&'a ContextFields> {
+    let (lab, deposit) = found.lab_and_deposit();
+    deposits.get(lab)?.get(&deposit.to_string())
 }
 
 /// Nothing for a deposit that is known to have no context, or if the answer has no contexts at all.
-pub fn describe_context_of(hit: &Hit, deposits: &DepositContexts) -> Option<String> {
-    let context = context_of(hit, deposits);
+pub fn describe_context_of(found: &impl FromDeposit, deposits: &DepositContexts) -> Option<String> {
+    let context = context_of(found, deposits);
     let is_worth_telling = context.map_or(!deposits.is_empty(), |context| !context.is_empty());
     is_worth_telling.then(|| describe_context(context))
 }

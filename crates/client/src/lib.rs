@@ -55,8 +55,8 @@ mod variants;
 mod whole_run;
 
 pub use contexts::{
-    FILTER_HINT, context_of, describe_context, describe_context_of, describe_shares, list_shares,
-    shares_cell,
+    FILTER_HINT, FromDeposit, context_of, describe_context, describe_context_of, describe_shares,
+    list_shares, shares_cell,
 };
 pub use corrections::{FilterNews, FilterWatch};
 #[cfg(feature = "native")]

@@ -23,7 +23,7 @@ impl RepeatedSearch<'_> {
         let mut causes = Vec::new();
         let matching = |request: &SearchRequest| {
             let filter = ContextFilter::from_map(&request.filter.clone().unwrap_or_default());
-            (request.options().ok(), request.after.clone(), filter.ok())
+            (request.options().ok(), request.min_matched_peaks, request.after.clone(), filter.ok())
         };
         match self.options {
             None => causes.push(format!("{source} does not say which options it had")),

@@ -26,6 +26,7 @@ mod openapi;
 mod policy;
 mod releases;
 mod search;
+mod seen;
 mod status;
 mod token;
 #[cfg(feature = "testbed")]
@@ -41,6 +42,8 @@ pub enum Command {
     Search(Box<search::Arguments>),
     /// Identify a run's peptides and proteins, with q-values and a report.
     Identify(Box<identify::Arguments>),
+    /// List the labs that have seen each spectrum, with how often and since when.
+    Seen(Box<search::Arguments<seen::Options>>),
     /// List the labs that hold a peptide, or parts of some proteins, with their counts of spectra and their contacts.
     Lookup(Box<lookup::Arguments>),
     /// Keep searching new deposits for a file's spectra or proteins, and print each new match once.
@@ -103,6 +106,7 @@ impl Command {
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(*arguments),
             Self::Identify(arguments) => identify::run(*arguments),
+            Self::Seen(arguments) => search::run(*arguments),
             Self::Lookup(arguments) => lookup::run(*arguments),
             Self::Follow(arguments) => follow::run(*arguments),
             Self::Deposit(arguments) => deposit::run(*arguments),

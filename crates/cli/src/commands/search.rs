@@ -1,4 +1,5 @@
-//! `spectramesh search`: search whole runs, and report the hits and the coverage.
+//! `spectramesh search`: search whole runs, and report the hits and the coverage. `seen` is the same
+//! command with other [`Matching`] options.
 
 use std::io::{ErrorKind, stdout};
 use std::path::{Path, PathBuf};
@@ -35,12 +36,23 @@ pub(super) fn fail_for_want_of_labs() -> ExitCode {
     ExitCode::from(INCOMPLETE)
 }
 
+/// The flags that say what is asked about each spectrum.
+pub trait Matching: clap::Args + Sync {
+    fn labs(&self) -> &LabSelection;
+    /// A request without spectra, from the `earlier` search to repeat and the one to go on `after`.
+    fn request(
+        &self,
+        earlier: Option<&EarlierSearch>,
+        after: Option<&EarlierSearch>,
+    ) -> SearchRequest;
+}
+
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct Arguments<Flags: Matching = Options> {
     /// MGF, mzML or mzXML, gzipped or not.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
-    /// Write to a .tsv, .json, .mztab or .txt file instead of showing a table.
+    /// Write to a .tsv, .parquet, .json or .txt file instead of showing a table. A search can also write .mztab.
     #[arg(short, long, value_name = "OUT")]
     output: Option<PathBuf>,
     /// Print one JSON object: the results, or with -o their summary.
@@ -58,7 +70,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = MAX_BATCH_SPECTRA as u16, value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_SPECTRA as i64))]
     batch_size: u16,
     #[command(flatten)]
-    options: Options,
+    options: Flags,
     #[command(flatten)]
     connection: Connection,
     /// With --mesh: the name of the researcher who searches [default: the first].
@@ -68,7 +80,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Matching")]
-struct Options {
+pub struct Options {
     /// How many hits for each spectrum [default: 10].
     #[arg(short, long)]
     k: Option<i64>,
@@ -87,12 +99,16 @@ struct Options {
     labs: LabSelection,
 }
 
-impl Options {
+impl Matching for Options {
+    fn labs(&self) -> &LabSelection {
+        &self.labs
+    }
+
     fn request(
         &self,
         earlier: Option<&EarlierSearch>,
         after: Option<&EarlierSearch>,
-    ) -> anyhow::Result<SearchRequest> {
+    ) -> SearchRequest {
         let request = SearchRequest {
             k: self.k,
             distinct: self.distinct.as_deref().map(|distinct| match distinct {
@@ -103,16 +119,14 @@ impl Options {
             deadline_ms: self.deadline_ms,
             ..self.tolerances.set_in(self.labs.request(after))
         };
-        let request = match earlier {
+        match earlier {
             Some(earlier) => earlier.repeat(request),
             None => request,
-        };
-        request.options().map_err(|problem| anyhow::anyhow!(problem.detail))?;
-        Ok(request)
+        }
     }
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run(arguments: Arguments<impl Matching>) -> anyhow::Result<ExitCode> {
     let started = Instant::now();
     if let Some(output) = &arguments.output {
         let is_an_input = arguments.files.iter().any(|input| is_same_file(input, output));
@@ -121,7 +135,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "{} is one of the files to search; give -o another name",
             output.display()
         );
-        arguments.options.labs.refuse_to_overwrite(output, !arguments.run.require_complete)?;
+        arguments.options.labs().refuse_to_overwrite(output, !arguments.run.require_complete)?;
     }
     let format = match &arguments.output {
         Some(path) => Format::of_path(path).with_context(|| {
@@ -134,6 +148,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let draft = arguments.output.as_deref().map(draft_of).transpose()?;
     let report = search(&arguments, format)?;
     let (summary, described) = (report.run.summary.clone(), report.run.to_json());
+    let found = if report.run.options.is_for_sightings() { "were seen" } else { "have hits" };
 
     match draft.zip(arguments.output.as_ref()) {
         Some((mut draft, path)) => {
@@ -148,7 +163,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             written => written?,
         },
     }
-    sum_up(&arguments, &summary, started.elapsed());
+    sum_up(&arguments, &summary, found, started.elapsed());
     if !summary.has_any_lab {
         return Ok(fail_for_want_of_labs());
     }
@@ -160,10 +175,15 @@ pub(super) fn draft_of(path: &Path) -> anyhow::Result<Draft> {
     Draft::open(path, Access::AsBefore).with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
-    let earlier = arguments.options.labs.search_to_repeat()?;
-    let after = arguments.options.labs.search_to_go_on_from()?;
-    let mut plan = arguments.run.plan(arguments.options.request(earlier.as_ref(), after.as_ref())?);
+fn search(arguments: &Arguments<impl Matching>, format: Format) -> anyhow::Result<Report> {
+    let earlier = arguments.options.labs().search_to_repeat()?;
+    let after = arguments.options.labs().search_to_go_on_from()?;
+    let mut plan = arguments.run.plan(arguments.options.request(earlier.as_ref(), after.as_ref()));
+    plan.options.options().map_err(|problem| anyhow::anyhow!(problem.detail))?;
+    ensure!(
+        !(plan.options.is_for_sightings() && format == Format::MzTab),
+        "mzTab cannot hold sightings; give -o a name that ends in .tsv, .parquet, .json or .txt"
+    );
     let mut credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
         after.drop_outdated_counts(&mut plan.options, &credentials)?;
@@ -223,7 +243,7 @@ pub(super) fn progress_bar(files: &[PathBuf]) -> anyhow::Result<ProgressBar> {
 
 /// Returns how many faulty entries were skipped. Stops early once nobody takes the batches.
 fn read_batches(
-    arguments: &Arguments,
+    arguments: &Arguments<impl Matching>,
     batches: mpsc::Sender<Batch>,
     progress: &ProgressBar,
 ) -> anyhow::Result<usize> {
@@ -260,7 +280,7 @@ fn read_batches(
     Ok(skipped)
 }
 
-fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
+fn sum_up(arguments: &Arguments<impl Matching>, summary: &RunSummary, found: &str, took: Duration) {
     let RunSummary { spectra, spectra_with_hits, .. } = summary;
     let just_shown = arguments.output.is_none()
         && !arguments.json
@@ -269,7 +289,7 @@ fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
         eprint!("{summary}");
     }
     eprintln!(
-        "Searched {spectra} spectra in {:.1} s; {spectra_with_hits} have hits.",
+        "Searched {spectra} spectra in {:.1} s; {spectra_with_hits} {found}.",
         took.as_secs_f64()
     );
     if summary.coverage.has_all_wanted() {

@@ -1,10 +1,10 @@
-//! One JSON object on one line, shaped like the answer of `POST /v1/search`.
+//! One JSON object on one line, shaped like the answer of `POST /v1/search` or `/v1/sightings`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use api::{ContextFields, DepositContexts, Hit};
+use api::{ContextFields, DepositContexts, Hit, Sighting};
 use serde::Serialize;
 use serde_json::json;
 
@@ -46,7 +46,15 @@ struct Result<'a> {
     charge: Option<i64>,
     /// A place in `batches`, which has this spectrum's file and exact coverage.
     batch: usize,
-    hits: &'a [Hit],
+    #[serde(flatten)]
+    found: Found<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Found<'a> {
+    Hits(&'a [Hit]),
+    Sightings(&'a [Sighting]),
 }
 
 impl Layout for Json {
@@ -58,9 +66,13 @@ impl Layout for Json {
 
     fn batch(&mut self, run: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()> {
         for (count, (_, query, result)) in (run.summary.spectra..).zip(batch.results()) {
-            let (precursor_mz, charge, hits) = (query.precursor_mz, query.charge, &result.hits[..]);
+            let (precursor_mz, charge) = (query.precursor_mz, query.charge);
+            let found = match run.options.is_for_sightings() {
+                true => Found::Sightings(&result.sightings),
+                false => Found::Hits(&result.hits),
+            };
             write!(out, "{}", comma_after(count))?;
-            let result = Result { id: &result.id, precursor_mz, charge, batch: run.batches, hits };
+            let result = Result { id: &result.id, precursor_mz, charge, batch: run.batches, found };
             serde_json::to_writer(&mut *out, &result)?;
         }
         self.note_contexts(&batch.answer.deposits);

@@ -1,10 +1,12 @@
-//! A run's results as a table, TSV, JSON or mzTab. Every format carries the coverage.
+//! A run's results as a table, TSV, Parquet, JSON or mzTab. Every format carries the coverage.
 //!
 //! The coverage is known only at the end and belongs at the top, so results wait in a temporary
 //! file. That also keeps memory flat, and a failed run never leaves half a report.
 
 mod json;
 pub(crate) mod mztab;
+mod parquet_file;
+mod rectangle;
 mod table;
 pub(crate) mod tsv;
 
@@ -22,17 +24,19 @@ use crate::{AnsweredBatch, RunSummary};
 pub enum Format {
     Table,
     Tsv,
+    Parquet,
     Json,
     MzTab,
 }
 
 impl Format {
-    pub const ENDINGS: &str = ".tsv, .json, .mztab or .txt";
+    pub const ENDINGS: &str = ".tsv, .parquet, .json, .mztab or .txt";
 
     pub fn of_path(path: &Path) -> Option<Self> {
         match path.extension()?.to_ascii_lowercase().to_str()? {
             "txt" => Some(Self::Table),
             "tsv" => Some(Self::Tsv),
+            "parquet" => Some(Self::Parquet),
             "json" => Some(Self::Json),
             "mztab" => Some(Self::MzTab),
             _ => None,
@@ -74,7 +78,9 @@ impl Run {
 }
 
 trait Layout {
-    fn head(&self, run: &Run, out: &mut dyn Write) -> io::Result<()>;
+    fn head(&self, _run: &Run, _out: &mut dyn Write) -> io::Result<()> {
+        Ok(())
+    }
     /// `run` does not count this batch yet.
     fn batch(&mut self, run: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()>;
     fn tail(&mut self, _run: &Run, _out: &mut dyn Write) -> io::Result<()> {
@@ -93,6 +99,7 @@ impl Report {
         let layout: Box<dyn Layout + Send> = match format {
             Format::Table => Box::new(table::Table),
             Format::Tsv => Box::new(tsv::Tsv),
+            Format::Parquet => Box::new(parquet_file::Parquet::new(&options)?),
             Format::Json => Box::new(json::Json::new(Spool::new()?)),
             Format::MzTab => Box::new(mztab::MzTab::default()),
         };

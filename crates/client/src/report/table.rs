@@ -1,6 +1,8 @@
-//! Ranked hits for a person at a terminal.
+//! Ranked hits or sightings for a person at a terminal.
 
 use std::io::{self, Write};
+
+use api::{DepositContexts, Sighting};
 
 use super::{Layout, Run, printable};
 use crate::{AnsweredBatch, describe_context_of};
@@ -8,10 +10,6 @@ use crate::{AnsweredBatch, describe_context_of};
 pub struct Table;
 
 impl Layout for Table {
-    fn head(&self, _: &Run, _: &mut dyn Write) -> io::Result<()> {
-        Ok(())
-    }
-
     fn batch(&mut self, run: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()> {
         let file = match run.files.len() {
             1 => String::new(),
@@ -21,6 +19,10 @@ impl Layout for Table {
             let charge = query.charge.map_or("unknown".to_owned(), |charge| format!("{charge}+"));
             let id = printable(&query.id);
             writeln!(out, "{file}{id}   (m/z {:.4}, charge {charge})", query.precursor_mz)?;
+            if run.options.is_for_sightings() {
+                write_sightings(&result.sightings, &batch.answer.deposits, out)?;
+                continue;
+            }
             let Some(longest) = result.hits.iter().map(|hit| hit.peptide.len()).max() else {
                 writeln!(out, "  no hit\n")?;
                 continue;
@@ -62,4 +64,31 @@ impl Layout for Table {
         }
         write!(out, "{}", run.summary)
     }
+}
+
+fn write_sightings(
+    rows: &[Sighting],
+    contexts: &DepositContexts,
+    out: &mut dyn Write,
+) -> io::Result<()> {
+    let Some(width) = rows.iter().map(|row| row.lab.len()).max() else {
+        return writeln!(out, "  no covered lab has seen it\n");
+    };
+    writeln!(
+        out,
+        "  {:width$}  score  spectra  deposits  since    best match: deposit / index",
+        "lab"
+    )?;
+    for row @ Sighting { score, spectra, deposits, best, .. } in rows {
+        let (lab, deposit, index) = (printable(&row.lab), best.deposit, best.index);
+        let since = printable(row.first_deposited.as_deref().unwrap_or("unknown"));
+        let peptide = printable(row.peptide.as_deref().unwrap_or("unidentified"));
+        let context = describe_context_of(row, contexts).map(|words| format!("  ({words})"));
+        writeln!(
+            out,
+            "  {lab:width$}  {score:5.2}  {spectra:7}  {deposits:8}  {since}  {peptide}: {deposit} / {index}{}",
+            context.unwrap_or_default()
+        )?;
+    }
+    writeln!(out)
 }

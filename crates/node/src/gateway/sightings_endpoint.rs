@@ -80,9 +80,9 @@ fn rows_by_spectrum<'a>(
 ) -> Result<Vec<SpectrumRows<'a>>, Problem> {
     let has_lost_rows = answer.counts.values().any(|count| count.sightings().next().is_none());
     if has_lost_rows || ids.len() > 1 && has_lost_contexts(answer) {
-        return Err(Problem::too_large(
-            "too many labs have seen these spectra for one answer; send fewer at a time",
-        ));
+        let detail = "too many labs have seen these spectra for one answer; send fewer at a time";
+        let fits = (ids.len() > 1).then_some(ids.len() as u16 / 2);
+        return Err(Problem { fits, ..Problem::too_large(detail) });
     }
     let mut results = Vec::from_iter(ids.iter().map(|id| SpectrumRows { id, sightings: vec![] }));
     for (&ordinal, count) in &answer.counts {

@@ -1,6 +1,8 @@
 //! `spectramesh follow`: a standing search of new deposits.
 
+mod counting;
 mod proteins;
+mod sightings;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +26,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::proteins::Sequences;
 use self::state::{Progress, State, may_be_retired};
 use super::search::INCOMPLETE;
+use super::seen::Minimums;
 use crate::connection::Connection;
 use crate::output::warn;
 use crate::protein_input::ProteinInput;
@@ -32,11 +35,17 @@ use crate::protein_input::ProteinInput;
 const MOST_ROUNDS: usize = 3;
 
 #[derive(clap::Args)]
+#[command(mut_group("Minimums", |flags| flags.requires("sightings")))]
 pub struct Arguments {
     /// The spectra to look for: MGF, mzML or mzXML, gzipped or not.
     #[arg(required_unless_present = "fasta", conflicts_with = "fasta")]
     file: Option<PathBuf>,
-    /// Where to remember what was searched and printed [default: FILE.follow.json].
+    /// Print a lab's sightings whenever its new deposits have any, in place of confident matches.
+    #[arg(long, conflicts_with = "fasta")]
+    sightings: bool,
+    #[command(flatten)]
+    minimums: Minimums,
+    /// Where to remember what was searched and printed [default: FILE.follow.json, or FILE.follow-sightings.json].
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// The pause between two rounds.
@@ -67,6 +76,7 @@ pub struct Arguments {
 enum Subject {
     Spectra(Vec<(String, Vec<QuerySpectrum>)>),
     Proteins(Sequences),
+    Sightings(Vec<(String, sightings::Batch)>),
 }
 
 impl Subject {
@@ -79,6 +89,9 @@ impl Subject {
         match self {
             Subject::Spectra(all) => {
                 all.iter().map(|(key, it)| (key.clone(), digests_of(it))).collect()
+            }
+            Subject::Sightings(all) => {
+                all.iter().map(|(key, it)| (key.clone(), sightings::names_in(it))).collect()
             }
             Subject::Proteins(all) => {
                 all.batches.iter().map(|(key, _)| (key.clone(), vec![])).collect()
@@ -110,11 +123,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         context: Some(true),
         ..Default::default()
     };
-    let options =
-        identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
+    let options = match arguments.sightings {
+        true => {
+            request = arguments.minimums.set_in(request).for_sightings();
+            request.options()
+        }
+        false => identify::search_options(&mut request),
+    };
+    let options = options.map_err(|problem| anyhow!(problem.detail))?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     let subject = match arguments.proteins.digest()? {
         Some(proteins) => Subject::Proteins(Sequences::of(proteins, &credentials.urls)),
+        None if arguments.sightings => {
+            let terms = (&credentials.urls, &options, request.min_matched_peaks);
+            Subject::Sightings(sightings::batches_of(read_spectra(file)?, &terms)?)
+        }
         None => Subject::Spectra(
             (read_batches(file)?.into_iter())
                 .map(|spectra| {
@@ -123,10 +146,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 .collect(),
         ),
     };
-    let state_path =
-        arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
+    let ending = if arguments.sightings { "follow-sightings.json" } else { "follow.json" };
+    let state_path = arguments.state.clone().unwrap_or_else(|| file.with_added_extension(ending));
     let _lock = State::lock(&state_path)?;
     let mut state = State::load(&state_path)?;
+    let subject = match subject {
+        Subject::Sightings(batches) => Subject::Sightings(sightings::regroup(batches, &state)),
+        other => other,
+    };
     state.set_batches(subject.outlines());
     state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
@@ -140,7 +167,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         has_lost_a_hit: false,
     };
 
-    if arguments.file.is_some() {
+    if matches!(subject, Subject::Spectra(_)) {
         warn("A match that is printed has no error rate. It is a candidate, so confirm it.");
     }
 
@@ -164,26 +191,25 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
-    let (mut batches, mut batch) = (Vec::new(), Vec::new());
-    for entry in formats::read_queries(formats::open(path)?, &path.to_string_lossy())? {
+fn read_spectra(path: &Path) -> anyhow::Result<Vec<QuerySpectrum>> {
+    let mut entries = formats::read_queries(formats::open(path)?, &path.to_string_lossy())?;
+    let mut spectra = Vec::new();
+    for entry in &mut entries {
         let entry = entry?;
         let id = &entry.id[..entry.id.floor_char_boundary(api::MAX_ID_BYTES)];
-        if entry.spectrum.charge.is_none() {
-            eprintln!(
-                "warning: {} has no charge, so no match of it can be confident.",
-                printable(id)
-            );
-            continue;
-        }
-        batch.push(QuerySpectrum::new(id, entry.spectrum));
-        if batch.len() == MAX_IDENTIFY_SPECTRA {
-            batches.push(std::mem::take(&mut batch));
-        }
+        spectra.push(QuerySpectrum::new(id, entry.spectrum));
     }
-    batches.extend((!batch.is_empty()).then_some(batch));
-    ensure!(!batches.is_empty(), "there is no MS2 spectrum with a charge to follow");
-    Ok(batches)
+    entries.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(spectra)
+}
+
+fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
+    let mut spectra = read_spectra(path)?;
+    for QuerySpectrum { id, .. } in spectra.extract_if(.., |it| it.charge.is_none()) {
+        eprintln!("warning: {} has no charge, so no match of it can be confident.", printable(&id));
+    }
+    ensure!(!spectra.is_empty(), "there is no MS2 spectrum with a charge to follow");
+    Ok(spectra.chunks(MAX_IDENTIFY_SPECTRA).map(<[_]>::to_vec).collect())
 }
 
 fn digest(value: &impl Serialize) -> String {
@@ -210,6 +236,7 @@ impl Follower {
             let round = match subject {
                 Subject::Spectra(batches) => self.round(batches).await,
                 Subject::Proteins(sequences) => self.round_of_sequences(sequences).await,
+                Subject::Sightings(batches) => self.round_of_sightings(batches).await,
             };
             let (notice, is_complete) = match round {
                 Ok(lacked) if lacked.covered.is_empty() && lacked.missing.is_empty() => {
@@ -248,11 +275,7 @@ impl Follower {
         let (mut lacked, mut is_unsaved) = (Coverage::default(), false);
         // The labs that some batch covered, and that have not shut the researcher out since.
         let mut open = BTreeMap::new();
-        // A lab's budget may not last for all batches. In the file's order the same ones would
-        // spend it every day.
-        let mut furthest_behind_first = Vec::from_iter(batches);
-        furthest_behind_first.sort_by_cached_key(|(key, _)| self.state.deposits_searched(key));
-        for (key, spectra) in furthest_behind_first {
+        for (key, spectra) in self.furthest_behind_first(batches) {
             let mut request = SearchRequest {
                 spectra: identify::with_decoys(spectra.clone()),
                 ..self.request.clone()

@@ -42,62 +42,22 @@ impl Follower {
         sequences: &Sequences,
     ) -> anyhow::Result<Coverage> {
         let mut lacked = Coverage::default();
-        // A lab's budget may not last for all batches.
-        let mut furthest_behind_first = Vec::from_iter(&sequences.batches);
-        furthest_behind_first.sort_by_cached_key(|(key, _)| self.state.deposits_searched(key));
-        for (key, batch) in furthest_behind_first {
-            let run = self.look_up_new_deposits(key, batch).await?;
+        let (gateways, deadline_ms) = (self.gateways.clone(), self.request.deadline_ms);
+        for (key, batch) in self.furthest_behind_first(&sequences.batches) {
+            let look_up = async |after| {
+                let (after, context) = (Some(after), Some(true));
+                let options =
+                    SequencesRequest { deadline_ms, after, context, ..Default::default() };
+                gateways.lookup_all(batch, &options).await
+            };
+            let run =
+                self.ask_about_new_deposits(key, look_up, |run| &run.summary.coverage).await?;
             self.report_forms(sequences, &run)?;
-            let coverage = run.summary.coverage;
-            let progress = self.state.batches.entry(key.clone()).or_default();
-            let before = (progress.searched.clone(), progress.era.clone());
-            // A gateway may forget the name of a lab that has left, and another lab may take it.
-            progress.searched.retain(|lab, _| !coverage.has_taken_out(lab));
-            progress.searched.extend(coverage.covered.clone());
-            progress.era = coverage.era;
-            if !run.labs.is_empty() || (&progress.searched, &progress.era) != (&before.0, &before.1)
-            {
+            if self.note_covered(key, run.summary.coverage, &mut lacked) || !run.labs.is_empty() {
                 self.state.save(&self.state_path)?;
             }
-            lacked.covered.extend(coverage.covered);
-            lacked.missing.extend(coverage.missing);
-            lacked.stale_members |= coverage.stale_members;
         }
         Ok(lacked)
-    }
-
-    /// Looks in all deposits instead, if the remembered counts no longer mean what they did.
-    async fn look_up_new_deposits(
-        &mut self,
-        key: &str,
-        batch: &[String],
-    ) -> anyhow::Result<SequenceRun> {
-        let options = |after| SequencesRequest {
-            deadline_ms: self.request.deadline_ms,
-            after,
-            context: Some(true),
-            ..Default::default()
-        };
-        if let Some(progress) = self.state.batches.get(key) {
-            match self.gateways.lookup_all(batch, &options(Some(progress.searched.clone()))).await {
-                Ok(run) => {
-                    let coverage = &run.summary.coverage;
-                    let (then, now) = (progress.era.as_deref(), coverage.era.as_deref());
-                    if !coverage.has_fewer_than(&progress.searched)
-                        && self.gateways.renumbered(&progress.searched, then, now).await?.is_empty()
-                    {
-                        return Ok(run);
-                    }
-                }
-                // The mesh may no longer know a lab that `after` names.
-                Err(client::Error::Rejected(problem)) if problem.status == 400 => {}
-                Err(error) => return Err(error.into()),
-            }
-            // At once, because a count that has fallen may have risen again by the next round.
-            self.state.batches.remove(key);
-            self.state.save(&self.state_path)?;
-        }
-        Ok(self.gateways.lookup_all(batch, &options(None)).await?)
     }
 
     fn report_forms(&mut self, sequences: &Sequences, run: &SequenceRun) -> anyhow::Result<()> {

@@ -40,7 +40,7 @@ pub struct Progress {
     rivals: Vec<Vec<Hit>>,
     /// Likewise, a digest of the peaks. By it the rivals follow a spectrum into another batch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    queries: Vec<String>,
+    pub queries: Vec<String>,
 }
 
 impl State {
