@@ -1,5 +1,6 @@
 // The page's controls: getting spectra in, starting and stopping their search, and saving it.
 
+import { closeCard } from "./card.js";
 import { checkedFilter, filterNote, learnTerms, whereOf } from "./context.js";
 import { showCoverage } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
@@ -10,6 +11,7 @@ import { offerLookups } from "./lookup-form.js";
 import { showResult, showVerdict } from "./result.js";
 import { identityOf, Run } from "./run.js";
 import { forgetSavedRun, savedFile, savedNote } from "./saved-run.js";
+import { showSightings } from "./sightings.js";
 import { SpectrumList } from "./spectrum-list.js";
 import { commandOf, fileNameOf, hitTable, matchTable } from "./tables.js";
 import { showVariants } from "./variants.js";
@@ -68,6 +70,7 @@ function forget() {
   say("notice", "");
   byId("notice").classList.remove("warning");
   byId("result").hidden = byId("variants").hidden = byId("spectra-card").hidden = true;
+  closeCard(byId("sightings"));
   byId("list-controls").reset();
 }
 
@@ -128,6 +131,7 @@ function prepare(source) {
   run = new Run(source, chosenOptions(), typedToken());
   list.show(run.results);
   byId("result").hidden = byId("variants").hidden = true;
+  closeCard(byId("sightings"));
   byId("spectra-card").hidden = false;
   byId("run-name").textContent = source.name;
   showRun();
@@ -197,6 +201,7 @@ function showRun() {
   byId("download-matches").hidden = isWorking || !isFinished || !results[0].assessment;
   byId("download-table").title = `The table of: ${commandOf(run, "search")}`;
   byId("download-matches").title = `psms.tsv of: ${commandOf(run, "identify")}`;
+  byId("sightings-hint").hidden = isWorking || results.length === 0 || source.spectra.length === 1;
   byId("variants-hint").hidden = byId("download-matches").hidden;
   byId("isotope-hint").hidden = byId("download-matches").hidden || String(run.options.isotope_errors) !== "0";
   list.draw();
@@ -359,6 +364,11 @@ byId("with-isotopes").onclick = () => {
   byId("options").elements.isotope_errors.value = "0, 1, 2";
   byId("options").dispatchEvent(new Event("input"));
   searchAgain();
+};
+byId("see-all").onclick = () => showSightings(byId("sightings"), `the spectra of ${run.source.name}`, run.source, run);
+byId("see-one").onclick = () => {
+  const { spectrum } = list.chosen;
+  showSightings(byId("sightings"), spectrum.id, { ...run.source, spectra: [spectrum], leftOut: 0 }, run);
 };
 byId("find-variants").onclick = () => byId("variants-fasta").click();
 byId("variants-fasta").onchange = ({ target }) => {

@@ -40,7 +40,7 @@ export class Poster {
     this.#free--;
     while (this.#waiting.length > 0) {
       const next = this.#waiting.slice(0, MOST_IN_A_BUNDLE);
-      const fit = next.every(([{ is_gzip, body }]) => is_gzip && body.byteLength <= MOST_BUNDLED_BYTES);
+      const fit = next.every(([{ url, is_gzip, body }]) => url.endsWith("/search") && is_gzip && body.byteLength <= MOST_BUNDLED_BYTES);
       const taken = this.#waiting.splice(0, fit ? next.length : 1);
       const outcomes = await this.#send(taken.map(([search]) => search));
       for (const [i, [, resolve]] of taken.entries()) resolve(outcomes[i]);

@@ -7,7 +7,7 @@ import { Poster } from "./posting.js";
 /** @import { Answer, Options, Spectrum } from "./types.js" */
 /** @typedef {{ticket: number, url: string, timeout_ms: number, is_gzip: boolean, is_named_only: boolean}} Request */
 /** @typedef {{note: object, body?: ArrayBuffer}} Outcome */
-/** @typedef {{options: Options, token: string, signal: AbortSignal}} How */
+/** @typedef {{options: Partial<Options> & {deadline_ms: number}, token: string, signal: AbortSignal, is_for_sightings?: boolean}} How */
 /** @typedef {(batches: Spectrum[][], onProgress?: (share: number) => void) => Promise<void>} SearchAll */
 /**
  * Its work starts the engine with the settings.
@@ -60,12 +60,12 @@ export async function searchBatches(batches, how, onAnswer) {
  * @param {How} how
  * @param {Job[]} jobs
  */
-export async function withRunClients({ options, token, signal }, jobs) {
+export async function withRunClients({ options, token, signal, is_for_sightings }, jobs) {
   const ended = new AbortController();
   const stop = AbortSignal.any([signal, ended.signal]);
   const poster = new Poster(token, stop);
   const request = JSON.stringify({ ...options, context: true, spectra: [] });
-  const settings = { request, gateway: new URL(".", location.href).href, parallel: Math.floor(poster.capacity / jobs.length) };
+  const settings = { request, is_for_sightings, gateway: new URL(".", location.href).href, parallel: Math.floor(poster.capacity / jobs.length) };
   await Promise.all(jobs.map((job) => runJob(job, settings, poster, stop))).finally(() => ended.abort());
 }
 

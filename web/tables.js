@@ -1,42 +1,56 @@
-// A run as the tables of the command line: that of `search`, and `psms.tsv` of `identify`.
-// Both hold the whole run in the order of its file, whatever the list shows.
+// A run as the tables of the command line: those of `search` and `seen`, and `psms.tsv` of `identify`.
+// All hold the whole run in the order of its file, whatever the list shows.
 
 import { conditionsOf, contextCell, contextOf, FIELDS } from "./context.js";
 import { cellOf, inert } from "./download.js";
 import { finalVerdictOf, isConfident } from "./verdict.js";
 
 /** @import { Run } from "./run.js" */
-/** @import { Hit, Match, Result } from "./types.js" */
+/** @import { Answer, Match, Result, Source } from "./types.js" */
+/** @typedef {Pick<Run, "source" | "batches">} Searched */
 /** @typedef {Record<string, string | number | boolean | null | undefined>} Row */
 
 const NOT_SEARCHED = "not searched";
-const HIT_COLUMNS = ["file", "id", "query_mz", "query_charge", "rank", "score", "peptide", "charge", "precursor_mz",
-  "matched_peaks", "lab", "deposit", "index", "usi", "contact", "status", "labs_covered", "labs_missing", "batch", "coverage", ...FIELDS];
+const HIT_COLUMNS = ["rank", "score", "peptide", "charge", "precursor_mz", "matched_peaks", "lab", "deposit", "index", "usi"];
+const SIGHTING_COLUMNS = ["lab", "score", "peptide", "spectra", "deposits", "first_deposited", "best_deposit", "best_index"];
 const MATCH_COLUMNS = ["file", "id", "peptide", "charge", "q_value", "identified", "confident", "verdict", "unproven_order",
   "peptide_q_value", "margin", "evidence", "score", "matched_ions", "query_mz", "calculated_mz", "mass_error_ppm",
   "isotope_error", "lab", "deposit", "index", "usi", "contact", "missing_lab_count", "status", "stale_members", "uneven_coverage",
   "context"];
 
+/** @param {Searched} run */
+export const hitTable = (run) => foundTable(run, HIT_COLUMNS, ({ hits }, answer) =>
+  hits.map((hit, place) => ({ ...hit, ...sourceOf(hit, { answer }), rank: place + 1, score: hit.score.toFixed(6) })));
+
+/** @param {Searched} run */
+export const sightingTable = (run) => foundTable(run, SIGHTING_COLUMNS, ({ sightings = [] }, answer) =>
+  sightings.map(({ best, ...row }) =>
+    ({ ...row, ...sourceOf({ ...row, ...best }, { answer }), score: row.score.toFixed(2), best_deposit: best.deposit, best_index: best.index })));
+
 /**
- * A row for each hit, and one for each spectrum that has none or was not searched.
- * @param {Run} run
+ * The rows of each spectrum, and one for each that has none or was not searched.
+ * @param {Searched} run
+ * @param {string[]} ofRows The columns that `rowsOf` fills.
+ * @param {(result: Answer["results"][0], answer: Answer) => Row[]} rowsOf
  */
-export function* hitTable(run) {
-  yield `${HIT_COLUMNS.join("\t")}\n`;
-  for (const [number, { first, answer }] of run.batches.entries()) {
+function* foundTable(run, ofRows, rowsOf) {
+  const columns = ["file", "id", "query_mz", "query_charge", ...ofRows, "contact", "status", "labs_covered", "labs_missing", "batch", "coverage", ...FIELDS];
+  yield `${columns.join("\t")}\n`;
+  let searched = 0;
+  for (const [number, { answer }] of run.batches.entries()) {
     const { covered, missing } = answer.coverage;
     const batch = { status: answer.status, labs_covered: Object.keys(covered).length, labs_missing: Object.keys(missing).join(","), batch: number };
     let coverage = JSON.stringify(answer.coverage);
-    for (const result of run.results.slice(first, first + answer.results.length)) {
-      const hits = result.hits.map((hit, place) => ({ ...hit, ...sourceOf(hit, result), rank: place + 1, score: hit.score.toFixed(6) }));
-      for (const hit of hits.length > 0 ? hits : [{}]) {
-        yield lineOf(HIT_COLUMNS, { ...queryOf(run, result.spectrum), ...hit, ...batch, coverage });
+    for (const result of answer.results) {
+      const [query, rows] = [queryOf(run, run.source.spectra[searched++]), rowsOf(result, answer)];
+      for (const row of rows.length > 0 ? rows : [{}]) {
+        yield lineOf(columns, { ...query, ...row, ...batch, coverage });
         coverage = "";
       }
     }
   }
-  for (const spectrum of run.source.spectra.slice(run.results.length)) {
-    yield lineOf(HIT_COLUMNS, { ...queryOf(run, spectrum), status: NOT_SEARCHED });
+  for (const spectrum of run.source.spectra.slice(searched)) {
+    yield lineOf(columns, { ...queryOf(run, spectrum), status: NOT_SEARCHED });
   }
 }
 
@@ -73,7 +87,7 @@ export function* matchTable(run) {
 
 /**
  * The name says so if the table lacks a part of its file.
- * @param {Run} run
+ * @param {{source: Source, results: unknown[]}} run
  * @param {string} table
  */
 export function fileNameOf({ source, results }, table) {
@@ -100,15 +114,15 @@ export function commandOf({ source, options }, command) {
 }
 
 /**
- * @param {Run} run
+ * @param {Searched} run
  * @param {Result["spectrum"]} spectrum
  */
 const queryOf = (run, { id, precursor_mz, charge }) => ({ file: inert(run.source.name), id: inert(id), query_mz: precursor_mz, query_charge: charge });
 
 /**
  * The text that a lab chose.
- * @param {Hit} hit
- * @param {Result} result
+ * @param {{lab: string, deposit: number, peptide: string | null, usi?: string}} hit
+ * @param {{answer: Answer}} result
  */
 const sourceOf = (hit, { answer }) => ({
   ...Object.fromEntries(FIELDS.map((field) => [field, inert(contextOf(hit, answer)?.[field])])),

@@ -6,6 +6,9 @@
  * @typedef {{score: number, peptide: string, charge: number, precursor_mz: number, matched_peaks: number,
  *   lab: string, deposit: number, index: number, usi?: string}} Hit
  *
+ * @typedef {{lab: string, score: number, peptide: string | null, spectra: number, deposits: number,
+ *   first_deposited: string | null, best: {deposit: number, index: number}}} Sighting
+ *
  * @typedef {{cause: string, detail: string, labs: string[]}} Declined
  *
  * @typedef {{covered: Record<string, number>, missing: Record<string, string>, era?: string,
@@ -28,7 +31,7 @@
  *
  * @typedef {Record<string, {deposits: number, mark: string}>} Marks
  *
- * @typedef {Covering & {results: {hits: Hit[]}[], assessments?: Assessment[], marks?: Marks}} Answer
+ * @typedef {Covering & {results: {hits: Hit[], sightings?: Sighting[]}[], assessments?: Assessment[], marks?: Marks}} Answer
  *
  * @typedef {{k: number, distinct: string, isotope_errors: number[], min_score: number, deadline_ms: number,
  *   precursor_ppm?: number, precursor_da?: number, fragment_da?: number, fragment_ppm?: number, where?: Where}} Options

@@ -1,10 +1,11 @@
 // The search for variants among a run's spectra, as `spectramesh identify --variants` makes it.
 
+import { describeCoverage, fillCard } from "./card.js";
 import { counted, grouped, html } from "./dom.js";
 import { saveTable } from "./download.js";
 import { unzipped } from "./files.js";
 import { currentCoverage } from "./gateway.js";
-import { gapsOf, tableOf } from "./lookup.js";
+import { tableOf } from "./lookup.js";
 import { isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { batchesOf, withRunClients } from "./searching.js";
 import { fileNameOf } from "./tables.js";
@@ -25,23 +26,15 @@ const MOST_ROWS = 500;
  * @param {File} fasta
  * @param {How} how
  */
-export async function showVariants(card, run, fasta, { options, token, signal }) {
-  const [closed, close] = [new AbortController(), html("button", { class: "link" }, "Close")];
-  const outcome = html("div", { role: "status" }, `Reading ${fasta.name}…`);
-  close.onclick = () => {
-    closed.abort();
-    card.hidden = true;
-  };
-  card.replaceChildren(html("div", { class: "heading" }, html("h2", {}, `Variants of ${fasta.name} in ${run.source.name}`), close), outcome);
-  card.hidden = false;
-  card.scrollIntoView({ block: "nearest" });
-  try {
-    const found = await search(run, fasta, { options, token, signal: AbortSignal.any([signal, closed.signal]) }, outcome);
-    outcome.replaceChildren(...describe(found, run));
-  } catch (error) {
-    const why = error instanceof Error ? error.message : String(error);
-    outcome.replaceChildren(html("p", { class: "warning" }, signal.aborted ? "The search for variants was stopped." : why));
-  }
+export function showVariants(card, run, fasta, { options, token, signal }) {
+  return fillCard(card, `Variants of ${fasta.name} in ${run.source.name}`, async (progress, closed) => {
+    progress.replaceChildren(`Reading ${fasta.name}…`);
+    try {
+      return describe(await search(run, fasta, { options, token, signal: AbortSignal.any([signal, closed]) }, progress), run);
+    } catch (error) {
+      throw signal.aborted ? new Error("The search for variants was stopped.") : error;
+    }
+  });
 }
 
 /**
@@ -85,9 +78,7 @@ function describe({ variants, table, tried, coverage }, run) {
   const summary = [
     `${counted(variants.length, "candidate")}, ${grouped(variants.filter(({ confident }) => confident).length)} of them confident,`,
     `among ${counted(tried, "spectrum", "spectra")} that had no confident match.`,
-    coverage.spectra > 0 ? `${coverage.isComplete ? "Complete" : "Partial"}: ${grouped(coverage.covered.size)} of ${counted(coverage.covered.size + coverage.missing.size, "lab")}.` : "",
-    gapsOf([...coverage.missing].map(([lab, { why }]) => [lab, why]), coverage.hasStaleMembers),
-    ...[...coverage.declined.values()].map(({ detail }) => detail),
+    ...describeCoverage(coverage),
     run.coverage.isComplete ? "" : "The first search lacked labs, which may hold these spectra with no shift.",
   ];
   const isComplete = coverage.isComplete && run.coverage.isComplete;

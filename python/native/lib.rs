@@ -18,8 +18,8 @@ use serde::de::DeserializeOwned;
 mod _native {
     #[pymodule_export]
     use super::{
-        digest, gateways::Gateways, q_values, reader::Reader, repetition::differences, run::Run,
-        variants::Shifts,
+        digest, for_sightings, gateways::Gateways, q_values, reader::Reader,
+        repetition::differences, run::Run, variants::Shifts,
     };
 }
 
@@ -35,6 +35,12 @@ fn q_values(py: Python, winners: &str, fdr: f64) -> PyResult<Vec<u8>> {
 fn digest(py: Python, request: &str) -> PyResult<Vec<u8>> {
     let request = from_json(request)?;
     py.detach(|| identify::digest_for(&request).map(to_json)).map_err(errors::rejected)
+}
+
+/// The request for sightings that has these options, with its defaults spelt out.
+#[pyfunction]
+fn for_sightings(request: &str) -> PyResult<Vec<u8>> {
+    Ok(to_json(from_json::<api::SearchRequest>(request)?.for_sightings()))
 }
 
 /// Fails as a gateway would for the same text.

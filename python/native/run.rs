@@ -144,13 +144,16 @@ impl Run {
     }
 }
 
-/// Each id, and its hits as lines of JSON, which Python reads only if they are asked for.
+/// Each id, and its hits or sightings as lines of JSON, which Python reads only if they are asked for.
 fn take_results(answer: &mut SearchAnswer) -> Vec<(String, String)> {
-    let line_of = |hit| serde_json::to_string(hit).expect("it is plain data");
-    let lines =
-        answer.results.iter().map(|it| Vec::from_iter(it.hits.iter().map(line_of)).join("\n"));
-    let lines = Vec::from_iter(lines);
-    answer.results.drain(..).map(|it| it.id).zip(lines).collect()
+    fn line_of(row: impl serde::Serialize) -> String {
+        serde_json::to_string(&row).expect("it is plain data")
+    }
+    let results = answer.results.drain(..).map(|it| {
+        let lines = it.hits.iter().map(line_of).chain(it.sightings.iter().map(line_of));
+        (it.id, Vec::from_iter(lines).join("\n"))
+    });
+    results.collect()
 }
 
 impl Input {

@@ -21,6 +21,8 @@ const WAIT_FOR_BUSY_LAB: Duration = Duration::from_secs(10);
 pub struct Settings {
     /// A search request with no spectra.
     request: String,
+    #[serde(default)]
+    is_for_sightings: bool,
     gateway: String,
     parallel: usize,
 }
@@ -42,7 +44,7 @@ enum End {
 }
 
 enum Purpose {
-    /// The options would hide a match's rivals, so no decoys are searched.
+    /// They are sightings, or the options would hide a match's rivals. So no decoys are searched.
     Hits,
     Verdicts(SearchOptions),
     Variants(Box<Variants>),
@@ -57,13 +59,14 @@ pub struct Search {
 impl Search {
     /// With a `fasta` file, it is a search for the variants of its peptides.
     pub fn new(settings: Settings, fasta: Option<Vec<u8>>) -> Result<Search, Failure> {
-        let Settings { request, gateway, parallel } = settings;
-        let mut options =
-            api::parse_search(request.as_bytes()).map_err(|problem| problem.detail)?;
+        let Settings { request, is_for_sightings, gateway, parallel } = settings;
+        let parse = if is_for_sightings { api::parse_sightings } else { api::parse_search };
+        let mut options = parse(request.as_bytes()).map_err(|problem| problem.detail)?;
         options.options().map_err(|problem| problem.detail)?;
         let judged_by = identify::search_options(&mut options.clone());
         options.is_named_only = judged_by.is_ok();
         let purpose = match fasta {
+            None if is_for_sightings => Purpose::Hits,
             None => judged_by.map_or(Purpose::Hits, Purpose::Verdicts),
             Some(fasta) => {
                 options = identify::shift_request(&options).map_err(|problem| problem.detail)?;

@@ -6,6 +6,7 @@ from .context import ContextCount
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable, UnevenCoverageWarning
 from .identification import Identifications, Match
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
+from .sightings import Sighting, Sightings, SightingsResult
 from .spectra import Spectrum
 from .variants import Variant, Variants
 
@@ -25,6 +26,9 @@ __all__ = [
     "Rejected",
     "Result",
     "SequenceLookup",
+    "Sighting",
+    "Sightings",
+    "SightingsResult",
     "Spectrum",
     "SpectrumError",
     "Unavailable",

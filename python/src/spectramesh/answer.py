@@ -258,22 +258,31 @@ class Answer:
         """
         import pandas
 
-        # Column by column, since a dictionary for each row would take more memory than the hits do.
-        hits: list[Hit | None] = []
-        places: list[int] = []
+        columns = {column.name: _COLUMN_TYPES.get(column.name) for column in fields(Hit) if column.name != "context"}
+        frame = frame_of([(it.id, it.coverage, it.hits) for it in self.results], self.coverage, columns)
         ranks: list[int | None] = []
-        for place, result in enumerate(self.results):
-            hits += result.hits or [None]
+        for result in self.results:
             ranks += range(1, len(result.hits) + 1) or [None]
-            places += [place] * (len(result.hits) or 1)
-        queries = pandas.DataFrame([{"id": it.id, **it.coverage._columns(self.coverage)} for it in self.results], columns=["id", *COVERAGE_COLUMNS])
-        frame = queries.take(places).reset_index(drop=True)
         frame.insert(1, "rank", pandas.Series(ranks, dtype="Int64"))
-        for number, name in enumerate((column.name for column in fields(Hit) if column.name != "context"), 2):
-            cells = [hit and getattr(hit, name) for hit in hits]
-            frame.insert(number, name, pandas.Series(cells, dtype=_COLUMN_TYPES.get(name)))
-        contexts = [hit.context if hit else None for hit in hits]
-        for name in FIELDS:
-            frame[name] = [context.get(name) if context else None for context in contexts]
-        frame.attrs["coverage"] = asdict(self.coverage)
         return frame
+
+
+def frame_of(results: Sequence[tuple[str, Coverage, Sequence[Any]]], run: Coverage, columns: Mapping[str, str | None]) -> pandas.DataFrame:
+    """Each result is an id, its coverage, and what was found. `columns` are the fields of that, each with its type."""
+    import pandas
+
+    # Column by column, since a dictionary for each row would take more memory than the hits do.
+    rows: list[Any] = []
+    places: list[int] = []
+    for place, (_, _, found) in enumerate(results):
+        rows += found or [None]
+        places += [place] * (len(found) or 1)
+    queries = pandas.DataFrame([{"id": id, **coverage._columns(run)} for id, coverage, _ in results], columns=["id", *COVERAGE_COLUMNS])
+    frame = queries.take(places).reset_index(drop=True)
+    for number, (name, kind) in enumerate(columns.items(), 1):
+        frame.insert(number, name, pandas.Series([row and getattr(row, name) for row in rows], dtype=kind))
+    contexts = [row.context if row else None for row in rows]
+    for name in FIELDS:
+        frame[name] = [context.get(name) if context else None for context in contexts]
+    frame.attrs["coverage"] = asdict(run)
+    return frame

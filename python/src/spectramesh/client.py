@@ -18,6 +18,7 @@ from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCovera
 from .gateways import Gateways
 from .identification import Identifications, MatchCollector
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
+from .sightings import Sightings, as_earlier_answer
 from .variants import Variants
 
 #: They are sent, although they are the default, so that `search` can repeat an identification.
@@ -89,21 +90,49 @@ class Client:
         options = {
             "k": k,
             "distinct": distinct,
-            "precursor_ppm": precursor_ppm,
-            "precursor_da": precursor_da,
-            "isotope_errors": None if isotope_errors is None else list(isotope_errors),
-            "fragment_da": fragment_da,
-            "fragment_ppm": fragment_ppm,
+            **_tolerances(precursor_ppm, precursor_da, isotope_errors, fragment_da, fragment_ppm),
             "min_score": min_score,
             "deadline_ms": deadline_ms,
-            "labs": _names(labs),
-            "exclude_labs": _names(exclude_labs),
-            "as_of": _counts(as_of),
-            "after": _counts(after),
-            "where": lists_of(where),
+            **_selection(labs, exclude_labs, as_of, after, where),
         }
         options = _with_earlier_options(options, as_of)
         return self._search_all("search", spectra, options, skip_invalid, as_of, after)
+
+    def seen(
+        self,
+        spectra: Any,
+        *,
+        min_score: float | None = None,
+        min_matched_peaks: int | None = None,
+        precursor_ppm: float | None = None,
+        precursor_da: float | None = None,
+        isotope_errors: Sequence[int] | None = None,
+        fragment_da: float | None = None,
+        fragment_ppm: float | None = None,
+        deadline_ms: int | None = None,
+        labs: str | Iterable[str] | None = None,
+        exclude_labs: str | Iterable[str] | None = None,
+        as_of: Sightings | Answer | Mapping[str, int] | None = None,
+        after: Sightings | Answer | Mapping[str, int] | None = None,
+        where: Where | None = None,
+        skip_invalid: bool = False,  # As in `search`.
+    ) -> Sightings:
+        """Asks which labs have seen each spectrum, how often, and since when.
+
+        By default a lab's spectrum matches with a score of 0.7 and 6 peaks, at isotope errors from -2
+        to 2, and each batch waits 10 s for slow labs. The other options are those of `search`.
+        """
+        repeated, continued = as_earlier_answer(as_of), as_earlier_answer(after)
+        options = {
+            "min_score": min_score,
+            "min_matched_peaks": min_matched_peaks,
+            "deadline_ms": deadline_ms,
+            **_tolerances(precursor_ppm, precursor_da, isotope_errors, fragment_da, fragment_ppm),
+            **_selection(labs, exclude_labs, repeated, continued, where),
+        }
+        options = json.loads(_native.for_sightings(json.dumps({**_with_earlier_options(options, repeated), "spectra": []}, allow_nan=False)))
+        del options["spectra"]
+        return Sightings._of(self._search_all("sightings", spectra, options, skip_invalid, repeated, continued))
 
     def identify(
         self,
@@ -135,17 +164,9 @@ class Client:
         if not 0 < fdr < 1:
             raise ValueError("fdr must lie between 0 and 1; 0.01 is 1%")
         options = {
-            "precursor_ppm": precursor_ppm,
-            "precursor_da": precursor_da,
-            "isotope_errors": None if isotope_errors is None else list(isotope_errors),
-            "fragment_da": fragment_da,
-            "fragment_ppm": fragment_ppm,
+            **_tolerances(precursor_ppm, precursor_da, isotope_errors, fragment_da, fragment_ppm),
             "deadline_ms": deadline_ms,
-            "labs": _names(labs),
-            "exclude_labs": _names(exclude_labs),
-            "as_of": _counts(as_of),
-            "after": _counts(after),
-            "where": lists_of(where),
+            **_selection(labs, exclude_labs, as_of, after, where),
         }
         options = _with_earlier_options(options, as_of)
         if options["isotope_errors"] is None:
@@ -330,6 +351,28 @@ def _differences(earlier: Answer, later: Answer) -> list[str]:
 def _text_of(path: str | os.PathLike[str]) -> str:
     content = Path(path).read_bytes()
     return (gzip.decompress(content) if content.startswith(b"\x1f\x8b") else content).decode(errors="replace")
+
+
+def _tolerances(
+    precursor_ppm: float | None, precursor_da: float | None, isotope_errors: Sequence[int] | None, fragment_da: float | None, fragment_ppm: float | None
+) -> dict[str, Any]:
+    return {
+        "precursor_ppm": precursor_ppm,
+        "precursor_da": precursor_da,
+        "isotope_errors": None if isotope_errors is None else list(isotope_errors),
+        "fragment_da": fragment_da,
+        "fragment_ppm": fragment_ppm,
+    }
+
+
+def _selection(
+    labs: str | Iterable[str] | None,
+    exclude_labs: str | Iterable[str] | None,
+    as_of: Answer | Mapping[str, int] | None,
+    after: Answer | Mapping[str, int] | None,
+    where: Where | None,
+) -> dict[str, Any]:
+    return {"labs": _names(labs), "exclude_labs": _names(exclude_labs), "as_of": _counts(as_of), "after": _counts(after), "where": lists_of(where)}
 
 
 def _names(labs: str | Iterable[str] | None) -> list[str] | None:

@@ -31,7 +31,7 @@ class Gateways:
         return json.loads(self._native.lookup_all(_to_json(request)))
 
     def run(self, endpoint: str, spectra: Any, options: Mapping[str, Any], skipped: list[str] | None) -> Generator[Any, None, None]:
-        """Each batch's answer, as the endpoint `search` or `identify` would give it. But each result is an id, and its hits as lines of JSON.
+        """Each batch's answer, as the endpoint `search`, `sightings` or `identify` would give it. But each result is an id, and its rows as lines of JSON.
 
         A faulty spectrum is listed in `skipped`, or is an error without that list.
         """
