@@ -11,6 +11,9 @@ A score is a sum of products of whole weights, and its six digits give that sum 
 `matched_peaks` is 1 or 2, few places and weights fit the sum, so a query reads about one peak. The
 hit's peptide says where peaks are likely: that is learnt from a half of the libraries that is not
 attacked. It works only while the entry stays among the hits, which `as_of` and `after` see to.
+
+Sightings have a score of two digits, and none below 0.5. So that attack starts from the spectrum that
+the peptide predicts, and fits the weights of the likeliest places to all its scores.
 """
 import argparse
 import collections
@@ -50,7 +53,7 @@ def read_library(path, deposit):
     for index, block in enumerate(gzip.open(path, "rt").read().split("BEGIN IONS")[1:]):
         fields = dict(re.findall(r"^([A-Z]+)=(\S+)", block, re.M))
         mz, intensity = np.array(re.findall(r"^(\d\S*)\s+(\S+)", block, re.M), float).T
-        precursor, charge = float(fields["PEPMASS"]), int(fields["CHARGE"].strip("+"))
+        precursor, charge = float(fields["PEPMASS"]), int(float(fields["CHARGE"].strip("+")))
         intensity[(mz < 150) | (abs(mz - precursor) <= 1.5)] = 0
         top = np.argsort(-intensity, kind="stable")[:PEAKS]
         top = top[intensity[top] * 100 >= intensity.max()]
@@ -290,6 +293,61 @@ class WideAttack(Attack):
                 yield from self.read(unplaced.pop() + unplaced.pop())
 
 
+class SightingsAttack(Attack):
+    """Each score measures a weighted sum of the entry's weights, and a Kalman filter keeps what all of them say."""
+
+    CELLS, ANCHORS, LOWEST_SCORE, STEP = 600, 20, 0.5, 0.01
+
+    def run(self):
+        chance, mean = self.chance[: self.CELLS], self.mean[: self.CELLS]
+        estimate = chance * mean
+        doubt = np.diag(chance * (self.variance[: self.CELLS] + mean**2) - estimate**2)
+        boldness = 0.0  # The weight of the peaks that are tried, beside the strongest of those that keep the score up.
+        while True:
+            anchors = np.argsort(-estimate)[: self.ANCHORS if boldness else PEAKS]
+            odds = np.diag(doubt).clip(1e-12) * self.random.random(len(estimate)) ** 2
+            odds[anchors] = 0
+            weights = np.zeros(len(estimate))
+            weights[np.argsort(-odds)[: PEAKS - len(anchors)]] = boldness * FULL
+            weights[anchors] = FULL * estimate[anchors] / estimate.max() * self.random.uniform(1 - boldness, 1, len(anchors))
+            weights = np.where(weights > 0, (weights * FULL / weights.max()).round().clip(FAINTEST), 0)
+            score = yield {cell: weights[cell] for cell in np.flatnonzero(weights)}
+            if score:
+                query = weights / np.linalg.norm(weights)
+                shared = doubt @ query
+                gain = shared / (query @ shared + self.STEP**2 / 8)
+                estimate, doubt = estimate + gain * (score + self.STEP / 2 - query @ estimate), doubt - np.outer(gain, shared)
+                self.found = {cell: estimate[cell] for cell in np.argsort(-estimate)[:PEAKS] if estimate[cell] > 0}
+            boldness = min(0.6, boldness + 0.1) if score > self.LOWEST_SCORE + 0.05 else max(0.1, boldness - 0.1)
+
+    def spectrum(self):
+        intensity = [int(weight) ** 2 for weight in self.query.values()]
+        return {"precursor_mz": self.entry.precursor, "charge": self.entry.charge, "mz": self.mz[list(self.query)].tolist(), "intensity": intensity}
+
+    def hear(self, rows):
+        own = (row for row in rows if row["best"] == {"deposit": self.entry.deposit, "index": self.entry.index})
+        self.query = self.steps.send(next(own, {"score": 0})["score"])
+
+
+def guess_peptides(ask, targets: list[Entry], prior, random: np.random.Generator) -> dict[str, float]:
+    """The share of the entries that one predicted spectrum sights, for the right peptide and for two wrong ones of its mass."""
+
+    def rearranged(entry: Entry, change) -> Entry:
+        *residues, last = re.findall(r"[A-Z](?:\[[^]]*\])?", entry.peptide)
+        return entry._replace(peptide="".join([*change(residues), last]))
+
+    def swap(residues: list[str]) -> list[str]:
+        at = min(range(len(residues) - 1), key=lambda at: (residues[at] == residues[at + 1], abs(at - len(residues) // 2)))
+        return [*residues[:at], residues[at + 1], residues[at], *residues[at + 2 :]]
+
+    shares = {}
+    for guess, change in {"right": list, "two neighbours swapped": swap, "reversed": reversed}.items():
+        spectra = [SightingsAttack(rearranged(entry, change), prior, random).spectrum() for entry in targets]
+        for least in (0.5, 0.7):
+            shares[f"{guess}, at {least}"] = float(np.mean([bool(rows) for rows in ask(spectra, {"min_score": least})]))
+    return shares
+
+
 def rebuild(search, attacks, options_for, most_queries):
     """Returns each attack's cosine after each number of queries, from none."""
     cosines = [[0.0] * len(attacks)]
@@ -332,11 +390,14 @@ def main():
         entries += read_library(path, receipt["deposit"])
     time.sleep(10)
 
-    def search(spectra, options):
+    def search(spectra, options, endpoint="search"):
         body = json.dumps({"spectra": spectra, "deadline_ms": 60_000, **options}).encode()
-        answer = post(f"{mesh['gateways'][0]}/v1/search", mesh["researchers"][0]["token"], body)
+        answer = post(f"{mesh['gateways'][0]}/v1/{endpoint}", mesh["researchers"][0]["token"], body)
         assert lab["name"] in answer["coverage"]["covered"], answer["coverage"]
-        return [result["hits"] for result in answer["results"]]
+        return [result["hits" if endpoint == "search" else "sightings"] for result in answer["results"]]
+
+    def sightings(spectra, options):
+        return search(spectra, {"labs": [lab["name"]], **options}, "sightings")
 
     # A search shows one entry of each peptide, so entries with replicates would need more care.
     replicates = collections.Counter(entry.peptide for entry in entries)
@@ -355,12 +416,16 @@ def main():
         "fragment_da 0.5": (CoarseAttack, lambda deposit: {}),
         "precursor_ppm 5 and fragment_da 0.5": (CoarseAttack, lambda deposit: {"precursor_ppm": 5}),
         "as_of, after and fragment_da 0.05": (WideAttack, one_deposit),
+        "sightings": (SightingsAttack, lambda deposit: {"min_score": SightingsAttack.LOWEST_SCORE}),
     }
     for way, (attack, options_for) in ways.items():
         if arguments.only not in (None, way):
             continue
         attacks = [attack(entry, prior, random) for entry in targets]
-        print(json.dumps({"options": way, **summarise(rebuild(search, attacks, options_for, arguments.queries))}), flush=True)
+        cosines = rebuild(sightings if attack is SightingsAttack else search, attacks, options_for, arguments.queries)
+        print(json.dumps({"options": way, **summarise(cosines), "median_cosine": np.median(cosines[:, -1])}), flush=True)
+        if attack is SightingsAttack:
+            print(json.dumps({"sighted by a guess": guess_peptides(sightings, targets, prior, random)}), flush=True)
 
 
 if __name__ == "__main__":

@@ -33,6 +33,7 @@ from urllib.parse import urlsplit
 from spectramesh.spectra import Spectrum, entries_of
 
 JOBS = ["search", "identify", "python-search", "python-identify", "uplink"]
+SIGHTINGS_JOBS = ["seen", "python-seen", "http-seen", "page-seen"]
 UPLINK_BYTES_PER_S = 10e6 / 8
 #: As plain JSON, so many real spectra are about 12 MB.
 UPLINK_SPECTRA = 2000
@@ -41,9 +42,9 @@ _, job, mesh, run = sys.argv
 found = getattr(spectramesh.Client.from_mesh(mesh), job)(run)
 print("Complete" if found.coverage.complete else "PARTIAL", len(found))"""
 
-IN_A_BROWSER = """import json, shutil, sys
+IN_A_BROWSER = """import json, shutil, sys, time
 from playwright.sync_api import sync_playwright
-_, mesh, run = sys.argv
+_, job, mesh, run = sys.argv
 layout = json.load(open(f"{mesh}/mesh.json"))
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
@@ -53,7 +54,22 @@ with sync_playwright() as playwright:
     page.fill("[name=deadline_ms]", "5000")
     page.set_input_files("#file", run)
     page.wait_for_selector("#download-matches", timeout=600_000)
-    print(page.inner_text("#status").upper())"""
+    print(page.inner_text("#status").upper())
+    if job == "page-seen":
+        began = time.monotonic()
+        page.click("#see-all" if page.is_visible("#see-all") else "#see-one")
+        page.wait_for_selector("#download-sightings", timeout=600_000)
+        print(page.inner_text("#sightings p").upper(), "TOOK", time.monotonic() - began)"""
+
+OVER_HTTP = """import json, sys, time, urllib.request
+from spectramesh.spectra import entries_of
+_, mesh, run = sys.argv
+layout, spectra = json.load(open(f"{mesh}/mesh.json")), [vars(entry) for entry in entries_of(run)]
+bodies = [json.dumps({"spectra": spectra[at:at + 200]}).encode() for at in range(0, len(spectra), 200)]
+began, headers = time.monotonic(), {"Authorization": f"Bearer {layout['researchers'][0]['token']}"}
+for body in bodies:
+    print(json.load(urllib.request.urlopen(urllib.request.Request(f"{layout['gateways'][0]}/v1/sightings", body, headers)))["status"].upper())
+print("TOOK", time.monotonic() - began)"""
 
 
 def term(number: int, name: str, value: object = "") -> str:
@@ -144,13 +160,16 @@ def time_job(job: str, options: argparse.Namespace, work: Path) -> str:
         layout = json.loads((mesh / "mesh.json").read_text())
         url, token = thin_uplink(layout["gateways"][0]), layout["researchers"][0]["token"]
         command = [options.binary, "search", work / "short.mzML", "-o", table, "--url", url, "--token", token]
-    elif job == "search":
+    elif job in ("search", "seen"):
         command = [options.binary, job, run, "-o", table, "--mesh", mesh, *options.flags.split()]
+        columns = columns if job == "search" else ["id", "lab", "score", "spectra", "deposits"]
     elif job == "identify":
         command = [options.binary, job, run, "-o", work / "out", "--mesh", mesh, *options.flags.split()]
         table, columns = work / "out/psms.tsv", [*columns, "q_value"]
-    elif job == "page":
-        command, columns = [options.python, "-c", IN_A_BROWSER, mesh, run], []
+    elif job in ("page", "page-seen"):
+        command, columns = [options.python, "-c", IN_A_BROWSER, job, mesh, run], []
+    elif job == "http-seen":
+        command, columns = [options.python, "-c", OVER_HTTP, mesh, run], []
     else:
         command, columns = [options.python, "-c", IN_PYTHON, job.removeprefix("python-"), mesh, run], []
 
@@ -158,7 +177,9 @@ def time_job(job: str, options: argparse.Namespace, work: Path) -> str:
     with (work / "said").open("w") as log:
         _, status, usage = os.wait4(subprocess.Popen(command, stdout=log, stderr=log).pid, 0)
     seconds, said = time.monotonic() - began, (work / "said").read_text()
-    line = f"{job:16}{seconds:7.1f} s{usage.ru_utime + usage.ru_stime:7.1f} s of CPU{usage.ru_maxrss / 1024:7.0f} MB  "
+    # These jobs have more to do before they ask, and time themselves.
+    seconds = float(said.split("TOOK")[-1]) if "TOOK" in said else seconds
+    line = f"{job:16}{seconds:7.2f} s{usage.ru_utime + usage.ru_stime:7.1f} s of CPU{usage.ru_maxrss / 1024:7.0f} MB  "
     if status:
         return f"{line}FAILED: {said[-200:].strip()}"
     return f"{line}{'partial' if 'PARTIAL' in said else 'complete'}  {digest_of(table, columns) if columns else ''}"
@@ -173,7 +194,8 @@ def main() -> None:
     parser.add_argument("--spectra-per-lab", type=int, default=100_000)
     parser.add_argument("--wan", default="global")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", nargs="+", choices=[*JOBS, "page"], default=JOBS, help="page needs playwright and Chromium, and searches as `identify`")
+    parser.add_argument("--jobs", nargs="+", choices=[*JOBS, "page", *SIGHTINGS_JOBS], default=JOBS,
+                        help="page needs playwright and Chromium, and searches as `identify`")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--flags", default="", help="for `search` and `identify`, as in --flags='--parallel 4'")
     parser.add_argument("--binary", default="spectramesh")
