@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use memmap2::MmapMut;
 
@@ -13,11 +15,18 @@ const HUGE_PAGE: usize = 2 << 20;
 /// Memory goes back in steps of this. Hundreds of runs are read at one pace, and each lags by a step.
 const RELEASED: usize = 256 << 10;
 
+/// When the system gives huge pages. It is empty if the system has none.
+static SETTING: LazyLock<String> = LazyLock::new(|| {
+    std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or_default()
+});
+
 /// Its bytes start on a page.
 pub(crate) struct Memory {
     map: MmapMut,
     bytes: Range<usize>,
     claim: Claim,
+    /// It should have them, and the system has neither confirmed that nor refused them for good.
+    may_lack_huge_pages: AtomicBool,
 }
 
 impl Memory {
@@ -35,7 +44,10 @@ impl Memory {
         }
         let mut claim = Claim::default();
         claim.set(bytes, bytes);
-        Ok(Memory { map, bytes: start..start + bytes, claim })
+        let may_lack_huge_pages = (bytes >= HUGE_PAGE
+            && ["[always]", "[madvise]"].iter().any(|it| SETTING.contains(it)))
+        .into();
+        Ok(Memory { map, bytes: start..start + bytes, claim, may_lack_huge_pages })
     }
 
     /// The bytes of a file that lies in memory itself, without a second copy.
@@ -55,15 +67,33 @@ impl Memory {
         }
         // A `tmpfs` gives huge pages only if it was mounted for that, and `/dev/shm` seldom is. Since
         // Linux 6.1 a program may ask for them afterwards, and they then stay with the file.
+        *memory.may_lack_huge_pages.get_mut() = cfg!(target_os = "linux");
+        memory.gather_huge_pages();
+        Ok(memory)
+    }
+
+    pub fn may_lack_huge_pages(&self) -> bool {
+        self.may_lack_huge_pages.load(Relaxed)
+    }
+
+    /// Has the system replace small pages with huge ones, which Linux does since 6.1. Says no if it
+    /// is worth another try later.
+    pub fn gather_huge_pages(&self) -> bool {
         #[cfg(target_os = "linux")]
-        {
+        if self.may_lack_huge_pages() {
             /// The `libc` crate lacks it for musl.
             const MADV_COLLAPSE: libc::c_int = 25;
+            let (start, whole) = (self.as_ptr().cast_mut(), self.len() / HUGE_PAGE * HUGE_PAGE);
             // SAFETY: this changes no byte. It is only a hint, and may fail.
             #[allow(unsafe_code)]
-            let _ = unsafe { libc::madvise(start, length / HUGE_PAGE * HUGE_PAGE, MADV_COLLAPSE) };
+            let has_failed = unsafe { libc::madvise(start.cast(), whole, MADV_COLLAPSE) } != 0;
+            let may_pass = matches!(
+                io::Error::last_os_error().raw_os_error(),
+                Some(libc::EAGAIN | libc::ENOMEM | libc::EBUSY)
+            );
+            self.may_lack_huge_pages.store(has_failed && may_pass, Relaxed);
         }
-        Ok(memory)
+        !self.may_lack_huge_pages()
     }
 
     /// Says how much the spectra of the segment that this holds may come to take.
@@ -100,15 +130,11 @@ impl Memory {
 /// gives them unasked, and there a process gets them back only once its index is large.
 #[cfg(target_os = "linux")]
 fn allow_huge_pages(bytes: usize) {
-    use std::sync::{LazyLock, Once};
+    use std::sync::Once;
 
     const LARGE_BYTES: usize = 4 * HUGE_PAGE;
-    static COME_UNASKED: LazyLock<bool> = LazyLock::new(|| {
-        let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-        setting.is_ok_and(|setting| setting.contains("[always]"))
-    });
     static ALLOWED: Once = Once::new();
-    if bytes >= LARGE_BYTES || !*COME_UNASKED {
+    if bytes >= LARGE_BYTES || !SETTING.contains("[always]") {
         ALLOWED.call_once(|| _ = rustix::thread::disable_transparent_huge_pages(false));
     }
 }
@@ -125,5 +151,36 @@ impl Deref for Memory {
 impl DerefMut for Memory {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.map[self.bytes.clone()]
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// By the system's own account of the mapping that starts there.
+    fn huge_bytes(memory: &Memory) -> usize {
+        let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let own = maps.split_once(&format!("\n{:x}-", memory.as_ptr().addr())).unwrap().1;
+        let figure = own.split_once("AnonHugePages:").unwrap().1.split_whitespace().next();
+        figure.unwrap().parse::<usize>().unwrap() << 10
+    }
+
+    #[test]
+    fn small_pages_are_gathered_and_keep_their_bytes() {
+        let mut memory = Memory::zeroed(5 * HUGE_PAGE + 100).unwrap();
+        let is_offered = memory.may_lack_huge_pages();
+        memory.fill(7);
+        // That breaks the second huge page up.
+        memory.release(HUGE_PAGE..HUGE_PAGE + RELEASED);
+        memory.fill(7);
+        let is_gathered = memory.gather_huge_pages();
+        assert!(memory.iter().all(|&byte| byte == 7));
+        assert_eq!(memory.may_lack_huge_pages(), !is_gathered);
+        let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+        let version = Vec::from_iter(release.split('.').take(2).filter_map(|it| it.parse().ok()));
+        if is_offered && is_gathered && version >= vec![6, 1] {
+            assert_eq!(huge_bytes(&memory), 5 * HUGE_PAGE);
+        }
     }
 }

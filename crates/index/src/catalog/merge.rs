@@ -177,6 +177,20 @@ impl Index {
     }
 }
 
+impl Snapshot {
+    /// Whether nothing is under way or due but what only [`Index::eager_merge_step`] would begin.
+    pub fn merging_may_wait(&self) -> bool {
+        let is_due = |is_among: &dyn Fn(&Layer) -> bool| {
+            let layers = self.layers().iter().filter(|layer| is_among(layer));
+            policy::first_to_merge(&Vec::from_iter(layers.map(|it| it.header.spectra))).is_some()
+        };
+        let mut outputs = self.layers().iter().filter(|layer| layer.is_unfinished());
+        !self.is_damaged()
+            && !is_due(&|layer| layer.is_whole() && !self.is_input(layer))
+            && !outputs.any(|output| is_due(&|layer| output.header.inputs.contains(&layer.id())))
+    }
+}
+
 /// The range from `start` in which the inputs have about so many spectra.
 fn next_range(inputs: &[&Layer], start: Place, spectra: u64) -> Range<Place> {
     let enough = 2 * (spectra as usize).div_ceil(cuts::SAMPLE_EVERY);

@@ -15,10 +15,14 @@ const SMALL_ROWS: u64 = 4096;
 const SHEET_ROWS: u64 = 800_000;
 /// So there a layer is rewritten for any newcomer up to this size, which takes a tenth of a second.
 const RECENT_ROWS: u64 = 128_000;
-/// While there is time for it, the sheets take in the rest once that is this fraction of them.
-const EAGER_GROWTH: u64 = 1000;
+/// While there is time for it, the sheets take in the rest once that is so many times the root of
+/// their own size. Under the main job's load, scanning the rest has by then taken about as much
+/// time as the rewrite does, which makes their sum least. See `journal/serving-costs.md`.
+const EAGER_ROOTS: u64 = 12;
 /// There is time while merging has taken under one part in this many of a core.
 const TIME_SHARE: u32 = 40;
+/// While a merge that [may wait](crate::Snapshot::merging_may_wait) runs, it takes one part in this many.
+const PACED_SHARE: u32 = 8;
 /// However much was merged at once, there is time again after this long.
 const LONGEST_DEBT: Duration = Duration::from_secs(6 * 60 * 60);
 
@@ -36,7 +40,7 @@ pub(crate) fn first_to_merge(rows: &[u64]) -> Option<usize> {
 /// The same while there is time to spare.
 pub(crate) fn first_to_merge_eagerly(rows: &[u64]) -> Option<usize> {
     let (&largest, rest) = rows.split_first()?;
-    let is_due = largest >= SHEET_ROWS && largest <= rest.iter().sum::<u64>() * EAGER_GROWTH;
+    let is_due = largest >= SHEET_ROWS && rest.iter().sum::<u64>() >= EAGER_ROOTS * largest.isqrt();
     if is_due { Some(0) } else { first_to_merge(rows) }
 }
 
@@ -45,6 +49,7 @@ pub(crate) fn first_to_merge_eagerly(rows: &[u64]) -> Option<usize> {
 #[derive(Default)]
 pub struct MergeBudget {
     paid_off_at: Duration,
+    rested_at: Duration,
 }
 
 impl MergeBudget {
@@ -52,6 +57,12 @@ impl MergeBudget {
     pub fn spend(&mut self, cpu: Duration, began_at: Duration) {
         let paid_off_at = self.paid_off_at.max(began_at) + cpu * TIME_SHARE;
         self.paid_off_at = paid_off_at.min(began_at + LONGEST_DEBT);
+        self.rested_at = began_at + cpu * PACED_SHARE;
+    }
+
+    /// How long it is until a merge that may wait takes its next step.
+    pub fn rest(&self, now: Duration) -> Duration {
+        self.rested_at.saturating_sub(now)
     }
 
     /// How long it is until a merge may be eager.
@@ -84,10 +95,10 @@ mod tests {
         (most_layers, written / (deposit_rows * deposits))
     }
 
-    /// A lab of 20 million takes a deposit each minute for a day, and rewrites a spectrum of its
-    /// largest layer in 4 us. The most spectra and layers outside that, and its share of a core.
-    fn a_day(deposit_rows: u64) -> (u64, usize, f64) {
-        let (mut rows, mut budget) = (vec![20_000_000], MergeBudget::default());
+    /// A lab takes a deposit each minute for a day, and rewrites a spectrum of its largest layer
+    /// in 4 us. The most spectra and layers outside that, and its share of a core.
+    fn a_day(start_rows: u64, deposit_rows: u64) -> (u64, usize, f64) {
+        let (mut rows, mut budget) = (vec![start_rows], MergeBudget::default());
         let (mut most_rows, mut most_layers, mut spent) = (0, 0, Duration::ZERO);
         for now in (0..24 * 60).map(Duration::from_mins) {
             rows.push(deposit_rows);
@@ -108,10 +119,17 @@ mod tests {
 
     #[test]
     fn a_full_lab_keeps_one_small_layer_for_a_small_share_of_a_core() {
-        let (rows, layers, share) = a_day(1000);
+        let (rows, layers, share) = a_day(20_000_000, 1000);
         assert!(rows < 65_000 && layers == 1 && share < 0.03, "{rows}, {layers}, {share}");
-        let (_, _, share) = a_day(8000);
+        let (_, _, share) = a_day(20_000_000, 8000);
         assert!(share < 0.03, "eight times the deposits take {share} of a core");
+    }
+
+    #[test]
+    fn a_smaller_lab_is_not_rewritten_for_a_few_deposits() {
+        assert_eq!(first_to_merge_eagerly(&[1_500_000, 2000]), None);
+        let (rows, layers, share) = a_day(1_500_000, 1000);
+        assert!(rows < 25_000 && layers == 1 && share < 0.01, "{rows}, {layers}, {share}");
     }
 
     #[test]

@@ -219,6 +219,17 @@ fn a_merge_needs_little_more_room_than_the_index() {
 }
 
 #[test]
+fn a_merge_that_is_due_may_not_wait_from_before_its_first_step_until_after_its_last() {
+    let (_dir, index, _) = tuned_lab(Tuning { segment_spectra: 128, ..Tuning::default() }, 3, 400);
+    let mut steps = 0;
+    while !index.snapshot().merging_may_wait() {
+        assert!(index.merge_step().unwrap());
+        steps += 1;
+    }
+    assert!(steps > 3 && !index.merge_step().unwrap());
+}
+
+#[test]
 fn a_purged_deposit_leaves_no_trace_and_the_others_stay_searchable() {
     const SECRET: &str = "WITHDRAWNK";
     // From a layer of its own, from the middle of a merge, and from a merged layer.

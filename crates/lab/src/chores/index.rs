@@ -1,4 +1,4 @@
-//! Keeps the index merged, and free of damage.
+//! Keeps the index merged, in huge pages, and free of damage.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,6 +14,9 @@ use crate::storage::Storage;
 
 const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
 const PAUSE_FOR_MEMORY: Duration = Duration::from_secs(5);
+const FIRST_PAUSE_FOR_PAGES: Duration = Duration::from_secs(5);
+/// A try that fails has had the system look through its memory.
+const LAST_PAUSE_FOR_PAGES: Duration = Duration::from_secs(600);
 const DEFAULT_SCRUB_EVERY_S: u64 = 3600;
 /// After each segment the scrub rests this many times as long as it worked.
 const SCRUB_REST: u32 = 3;
@@ -35,7 +38,15 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
     loop {
         searchable.mark_unchanged();
         let now = start.elapsed();
-        let wait = budget.wait(now);
+        let (wait, rest) = (budget.wait(now), budget.rest(now));
+        if !rest.is_zero() && searchable.borrow().snapshot.merging_may_wait() {
+            tokio::select! {
+                _ = searchable.changed() => {}
+                () = damage.notified() => {}
+                () = sleep(rest) => {}
+            }
+            continue;
+        }
         let step = if wait.is_zero() { Index::eager_merge_step } else { Index::merge_step };
         // It has a new thread, whose clock starts at zero.
         let timed =
@@ -69,6 +80,19 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
                 sleep(PAUSE_AFTER_FAILED_MERGE).await;
             }
         }
+    }
+}
+
+/// A build needs twice the memory for a while, so the system may have had no huge pages for it.
+pub async fn gather_pages_forever(driver: Arc<Driver>) {
+    let (mut searchable, mut pause) = (driver.searchable(), FIRST_PAUSE_FOR_PAGES);
+    while searchable.wait_for(|it| it.snapshot.may_lack_huge_pages()).await.is_ok() {
+        sleep(pause).await;
+        let gather = |disk: &Storage| disk.library.index().snapshot().gather_huge_pages();
+        pause = match driver.storage().in_background(gather).await {
+            true => FIRST_PAUSE_FOR_PAGES,
+            false => LAST_PAUSE_FOR_PAGES.min(2 * pause),
+        };
     }
 }
 
