@@ -9,7 +9,7 @@ pub(crate) struct CancelCheck<'a> {
 }
 
 impl<'a> CancelCheck<'a> {
-    const WORK_BETWEEN_QUESTIONS: u32 = 128;
+    const WORK_BETWEEN_QUESTIONS: u32 = 512;
 
     pub fn new(keep_going: &'a mut dyn FnMut() -> bool) -> CancelCheck<'a> {
         CancelCheck { keep_going, credit: 0 }

@@ -21,6 +21,7 @@ mod bounds;
 mod candidates;
 mod chosen_pairs;
 mod exact;
+mod hint_choice;
 mod lanes;
 mod lists;
 mod locate;
@@ -126,6 +127,7 @@ fn take_turns<'a, 'call>(
                 idle.push(state);
                 continue;
             };
+            search.prefetch_queue.review_hint();
             state.start(vectors, search, &index_queries[place]);
             turns_to_next_start = under_way.len().min(TURNS_BETWEEN_STARTS);
             under_way.push_back((place, state, search.prefetch_queue.mark()));

@@ -6,10 +6,12 @@
 //! any of the lines is asked for.
 
 use std::ops::Range;
+use std::time::Instant;
 
+use super::hint_choice::HintChoice;
 use super::lists::{room_for, vector_at, window};
 use super::vectors::{PLACES, VECTOR, Vector, Vectors};
-use crate::prefetch::{self, LINE};
+use crate::prefetch::{self, Hint, LINE};
 
 const LINES_PER_PAGE: u32 = 64;
 /// When a step begins, this many lines should have been asked for, from its own first on. A step with more asks
@@ -22,7 +24,8 @@ const BURST: usize = 24;
 /// not asked for, which only costs time.
 #[derive(Default)]
 pub(super) struct PrefetchQueue {
-    origin: usize,
+    origin: Origin,
+    hint_choice: HintChoice,
     /// It only grows. The queue is `asked..queued`, and the pages before `touched` have been.
     lines: Vec<u32>,
     asked: usize,
@@ -44,9 +47,20 @@ pub(super) struct Mark(usize);
 impl PrefetchQueue {
     /// Empties the queue, for lines near this address.
     pub fn start_near(&mut self, address: usize) {
-        self.origin = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
+        self.hint_choice.end_search(self.mark().0);
+        let address = address / (LINE * LINES_PER_PAGE as usize) * (LINE * LINES_PER_PAGE as usize);
+        self.origin = Origin { address, hint: self.hint_choice.hint() };
         (self.asked, self.touched, self.queued) = (0, 0, 0);
         (self.page_count, self.forgotten, self.read) = (0, 0, 0..0);
+    }
+
+    /// To be called between queries.
+    #[inline(always)]
+    pub fn review_hint(&mut self) {
+        if self.hint_choice.is_due(self.mark().0) {
+            self.hint_choice.advance(self.mark().0, Instant::now());
+            self.origin.hint = self.hint_choice.hint();
+        }
     }
 
     #[inline(always)]
@@ -82,9 +96,7 @@ impl PrefetchQueue {
     fn ask_for_all(&self, places: Range<usize>) {
         // The list is longer than the queue, and a few more lines cost less than another loop.
         let lines = &self.lines[places.start..][..places.len().next_multiple_of(4)];
-        for four in lines.as_chunks::<4>().0 {
-            four.iter().for_each(|&line| ask_for(self.origin, line));
-        }
+        lines.as_chunks::<4>().0.iter().for_each(|four| self.origin.ask_for(four));
     }
 
     #[inline(always)]
@@ -114,7 +126,7 @@ impl PrefetchQueue {
         if self.asked + LINES <= self.touched
             && let Some(lines) = window::<_, LINES>(&self.lines, self.asked)
         {
-            lines.iter().for_each(|&line| ask_for(self.origin, line));
+            self.origin.ask_for(lines);
             self.asked += LINES;
         }
     }
@@ -134,12 +146,12 @@ impl PrefetchQueue {
 
     #[inline(always)]
     fn distance_of<T>(&self, value: &[T]) -> u32 {
-        (prefetch::address_of(value).wrapping_sub(self.origin) / LINE) as u32
+        (prefetch::address_of(value).wrapping_sub(self.origin.address) / LINE) as u32
     }
 
     #[inline(never)]
     fn touch_pages(&mut self) {
-        self.pages[..self.page_count].iter().for_each(|&line| ask_for(self.origin, line));
+        self.origin.ask_for(&self.pages[..self.page_count]);
         self.page_count = 0;
         let over = self.read.start - self.forgotten;
         self.lines.copy_within(over..self.queued, 0);
@@ -179,7 +191,7 @@ impl PrefetchQueue {
 
 /// Lines that a loop asks for, `LINES` in each turn.
 pub(super) struct Lines<'a, const LINES: usize> {
-    origin: usize,
+    origin: Origin,
     left: std::slice::Iter<'a, [u32; LINES]>,
 }
 
@@ -187,7 +199,7 @@ impl<const LINES: usize> Lines<'_, LINES> {
     #[inline(always)]
     pub fn ask(&mut self) {
         if let Some(lines) = self.left.next() {
-            lines.iter().for_each(|&line| ask_for(self.origin, line));
+            self.origin.ask_for(lines);
         }
     }
 }
@@ -261,7 +273,22 @@ impl Drop for Back<'_> {
     }
 }
 
-#[inline(always)]
-fn ask_for(origin: usize, distance: u32) {
-    prefetch::line(origin.wrapping_add_signed(LINE as isize * distance as i32 as isize));
+/// The address from which lines are counted, and how they are asked for.
+#[derive(Clone, Copy, Default)]
+struct Origin {
+    address: usize,
+    hint: Hint,
+}
+
+impl Origin {
+    #[inline(always)]
+    fn ask_for(self, lines: &[u32]) {
+        let address_of =
+            |line: u32| self.address.wrapping_add_signed(LINE as isize * line as i32 as isize);
+        // One branch for all of them.
+        match self.hint {
+            Hint::FirstLevel => lines.iter().for_each(|&line| prefetch::line(address_of(line))),
+            hint => lines.iter().for_each(|&line| prefetch::line_with(hint, address_of(line))),
+        }
+    }
 }
