@@ -90,6 +90,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [kernel.md](kernel.md) | The fragment index that it replaced |
 | [sweep.md](sweep.md) | Its rival, which wins below a million spectra |
 | [scan-in-stages.md](scan-in-stages.md) | A fifth off that scan, and why a mesh hardly notices |
+| [serving-costs.md](serving-costs.md) | What a lab spends outside its kernel: rewrites for deposits, parsing, waiting jobs and huge pages |
 | [recent-layers.md](recent-layers.md) | Merging by a budget of time, so that recent deposits cost a large lab little |
 | [segments.md](segments.md) | When to merge |
 | [layers.md](layers.md) | Merging one range of precursors at a time, and filling a lab without a second copy |
