@@ -11,13 +11,13 @@ pub struct Tuning {
     pub tick_ms: u64,
     /// The shortest time between two wake-ups of an aggregator.
     pub wake_interval_ms: u64,
-    /// The most labs that are asked without a threshold, as a first wave. With 0, all labs are asked at once.
+    /// The most labs that all the others wait for, as a first wave. With 0, all labs are asked at once.
     pub first_wave: usize,
     /// A first wave has one lab for every so many that the batch concerns. This is no setting:
     /// only the simulation lowers it, so that its small meshes have waves of several labs.
     #[serde(skip)]
     pub labs_per_first_wave_lab: usize,
-    /// Whether far labs may start from guessed thresholds, and not wait for the first wave.
+    /// Whether labs may start from guessed thresholds, and far ones need not wait for the first wave.
     pub guess_thresholds: bool,
     /// One search in so many starts from a guess that is far too high. It lets a fault test strike
     /// repairs, which are rare otherwise. It is off (0) because such a search is done twice: turn it on
@@ -37,7 +37,7 @@ impl Default for Tuning {
         Tuning {
             tick_ms: 40,
             wake_interval_ms: 2,
-            first_wave: 32,
+            first_wave: 64,
             labs_per_first_wave_lab: 8,
             guess_thresholds: true,
             repair_drill_every: 0,

@@ -41,6 +41,8 @@ impl Waiters {
         let in_flight = self.coordinator.spectra_in_flight();
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
         let guesses = self.coordinator.guess_counts();
+        let help = "Batches whose far labs did not wait for the first wave.";
+        metrics.counter("batches_hurried", help, guesses.hurried);
         let help = "Batches that started from guessed thresholds.";
         metrics.counter("batches_guessed", help, guesses.guessed);
         let help = "Batches in which a guess was too high, so that spectra were searched again.";

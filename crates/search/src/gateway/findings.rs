@@ -220,16 +220,9 @@ impl Findings {
         &self.best.0
     }
 
-    /// Thresholds that would still hold if any one lab were lost: it has at most k of the 2k best hits.
-    pub fn lasting_thresholds(
-        &self,
-        verdict: &Verdict,
-        labs: &Standings,
-        params: &BatchParams,
-    ) -> Vec<u32> {
-        let options = SearchOptions { k: 2 * params.options.k, ..params.options.clone() };
-        self.best_without_void(labs, &verdict.dropped, &options)
-            .thresholds(params.spectra.into(), &options)
+    /// The hits of each reply that the `verdict` does not hold to be void.
+    pub fn sound_hits(&self, verdict: &Verdict, labs: &Standings) -> Vec<Hits> {
+        self.without_void(labs, &verdict.dropped)
     }
 
     fn is_void(&self, part: &Part, hit: HitRef, labs: &Standings, dropped: &[u16]) -> bool {
@@ -239,16 +232,11 @@ impl Findings {
             || is_retired(&labs.pins, hit) && !is_retired(&self.rounds[part.round].pins, hit)
     }
 
-    fn best_without_void(
-        &self,
-        labs: &Standings,
-        dropped: &[u16],
-        options: &SearchOptions,
-    ) -> Hits {
+    fn without_void(&self, labs: &Standings, dropped: &[u16]) -> Vec<Hits> {
         let clean = |part: &Part| {
             part.hits.filter_map(|n, hit| (!self.is_void(part, hit, labs, dropped)).then_some(n))
         };
-        Hits::top_k(Vec::from_iter(self.parts.iter().map(clean)).iter(), options)
+        self.parts.iter().map(clean).collect()
     }
 
     /// The verdict on an answer with the hits of all labs that are current and not `dropped`.
@@ -262,7 +250,7 @@ impl Findings {
             tainted = Spectra::ALL;
         }
         let cleaned = (tainted != Spectra::NONE)
-            .then(|| self.best_without_void(labs, dropped, &params.options));
+            .then(|| Hits::top_k(self.without_void(labs, dropped).iter(), &params.options));
         let hits = cleaned.as_ref().unwrap_or(&self.best.0);
         let thresholds = hits.thresholds(params.spectra.into(), &params.options);
 

@@ -10,6 +10,8 @@ pub(crate) mod pending_batch;
 pub(crate) mod pinning;
 pub(crate) mod reads;
 pub(crate) mod selection;
+mod spare_cpu;
 mod standings;
+mod thresholds;
 pub(crate) mod view;
 mod wave;

@@ -1,15 +1,14 @@
 //! The first wave: a few near labs are asked first, and their k-th score goes to all the others,
 //! which then return only the hits that can matter.
 //!
-//! A batch with guessed thresholds need not wait for that. Each lab then waits for the time that it
-//! has to spare: what it is nearer than the farthest lab, and the batch's [`patience`].
+//! While labs have [CPU to spare](super::spare_cpu), a batch is *hurried*. Each lab then waits for
+//! the wave only as long as it is nearer than the farthest lab, and starts from a guess or from nothing.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use spectra::LabId;
 
-use crate::overload::backlog::USUAL_BUDGET;
 use crate::overload::company::{LONG_BUDGET, LONGEST_BUDGET};
 use crate::tuning::ms;
 use crate::{Backlog, Batch, Tuning};
@@ -29,23 +28,10 @@ const LARGE_WAVE: usize = 8;
 /// A wave saves some dozens of hits for each spectrum. With more labs than this for each, that is
 /// less than it costs to sort the labs.
 const MOST_LABS_PER_SPECTRUM: usize = 64;
-pub(super) const MOST_PATIENCE: Duration = LIMIT;
 /// Slower waves mean busy labs, which need their thresholds most.
 const LONGEST_USUAL: Duration = ms(200);
-/// Up to this size, a wave with guesses is urgent if the batch would wait for it.
-const LARGEST_URGENT_WAVE: usize = 32;
 /// The other labs stand in the same queues, and need the rest of the time.
 const MOST_QUEUED_SHARE: f64 = 0.4;
-/// Even idle labs take this long.
-const IDLE_QUEUE: Duration = ms(10);
-
-/// How much longer a batch may take, to spare the labs work. The busier they are and the larger it
-/// is, the more that is worth. The hits that a wave saves count for less among many labs.
-pub(super) fn patience(batch: &Batch, backlog: Backlog) -> Duration {
-    let queue = USUAL_BUDGET.mul_f64(backlog.delay()).saturating_sub(IDLE_QUEUE);
-    let (spectra, labs) = (batch.packed.len() as u32, batch.targets.len().max(1) as u32);
-    (queue * spectra / labs.isqrt()).min(MOST_PATIENCE)
-}
 
 /// For how long a wave with a long `budget` may stand in the labs' queues before its time begins to count.
 /// Otherwise it would be given up just when thresholds are needed most.
@@ -57,12 +43,10 @@ pub(super) fn long_queue(budget: Duration, backlog: Backlog) -> Duration {
 pub(crate) struct FirstWave {
     /// In order.
     ordinals: Vec<u16>,
-    /// By ordinal: for how long each lab is held back at most. Without guesses it is empty, and all wait.
+    /// By ordinal: for how long each lab is held back at most. Unless the batch is hurried it is empty, and all wait.
     waits: Vec<Duration>,
     /// Those of the waits that have not ended.
     ends: BTreeSet<Duration>,
-    /// By how much it may delay the answer.
-    pub patience: Duration,
     started: Instant,
 }
 
@@ -70,7 +54,7 @@ impl FirstWave {
     /// The ordinals of a batch's first wave, in order. `turn` moves on, to spread the extra work.
     pub fn choose(
         batch: &Batch,
-        budget: Duration,
+        (budget, is_hurried): (Duration, bool),
         is_near: impl Fn(LabId) -> bool,
         tuning: &Tuning,
         turn: &mut usize,
@@ -80,11 +64,11 @@ impl FirstWave {
             return Vec::new();
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
-        // A lab that starts from a guess loses nothing by being in the wave.
-        let size = match batch.guesses.len() {
-            spectra if spectra == 0 || tuning.first_wave == 0 => size.min(tuning.first_wave),
-            spectra if labs > spectra * MOST_LABS_PER_SPECTRUM => 0,
-            _ => size,
+        let size = match is_hurried && tuning.first_wave > 0 {
+            true if labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM => 0,
+            // A lab that would not wait anyway loses nothing by being in the wave.
+            true => size,
+            false => size.min(tuning.first_wave),
         };
         let (done, due) = batch
             .targets
@@ -97,21 +81,20 @@ impl FirstWave {
     }
 
     pub fn new(ordinals: Vec<u16>, now: Instant) -> FirstWave {
-        let (waits, ends, patience) = Default::default();
-        FirstWave { ordinals, waits, ends, patience, started: now }
+        let (waits, ends) = Default::default();
+        FirstWave { ordinals, waits, ends, started: now }
     }
 
     /// Holds a lab back only for the time that it has to spare, and not at all if a `usual` wave takes longer.
     pub fn within_spare_time(
         self,
         batch: &Batch,
-        patience: Duration,
         usual: Duration,
         round_trip: impl Fn(LabId) -> Option<Duration>,
     ) -> FirstWave {
         let trips = batch.targets.iter().map(|target| round_trip(target.lab).unwrap_or_default());
         let trips = Vec::from_iter(trips);
-        let longest = trips.iter().copied().max().unwrap_or_default() + patience;
+        let longest = trips.iter().copied().max().unwrap_or_default();
         let (mut waits, mut ends) = (vec![Duration::ZERO; batch.roster.len()], BTreeSet::new());
         for (target, trip) in batch.targets.iter().zip(trips) {
             if longest - trip > usual.min(LONGEST_USUAL) && !self.has(target.ordinal) {
@@ -119,18 +102,22 @@ impl FirstWave {
                 ends.insert(longest - trip);
             }
         }
-        FirstWave { waits, ends, patience, ..self }
+        FirstWave { waits, ends, ..self }
     }
 
     pub fn holds_back(&self, lab: u16, waited: Duration) -> bool {
         self.waits.get(usize::from(lab)).map_or_else(|| !self.has(lab), |&wait| waited < wait)
     }
 
-    /// Whether no tier may hold `lab` up. That costs a frame, which a large wave with guesses is
-    /// worth only if the batch waits for it.
+    /// Whether no tier may hold `lab` up. That costs a frame, which a large wave is worth only if
+    /// the batch waits for it.
     pub fn is_urgent(&self, lab: u16) -> bool {
-        let largest = if self.patience < TIMEOUT { LARGE_WAVE } else { LARGEST_URGENT_WAVE };
-        (self.waits.is_empty() || self.ordinals.len() <= largest) && self.has(lab)
+        (self.waits.is_empty() || self.ordinals.len() <= LARGE_WAVE) && self.has(lab)
+    }
+
+    /// By how much it may put off the time by which the batch's guesses must have come true.
+    pub fn delay(&self, batch: &Batch) -> Duration {
+        if self.waits.is_empty() && !batch.guesses.is_empty() { LIMIT } else { Duration::ZERO }
     }
 
     /// Whether the wait of some lab has ended since the last call.
@@ -193,13 +180,12 @@ mod tests {
     }
 
     #[test]
-    fn a_wave_with_guesses_is_urgent_if_it_is_small_or_is_waited_for() {
-        let is_urgent = |(size, patience)| {
+    fn a_wave_is_urgent_if_it_is_small_or_is_waited_for() {
+        let is_urgent = |(size, is_hurried)| {
             let wave = FirstWave::new((0..size).collect(), Instant::now());
-            FirstWave { waits: vec![Duration::ZERO], patience: ms(patience), ..wave }.is_urgent(0)
+            FirstWave { waits: vec![Duration::ZERO; usize::from(is_hurried)], ..wave }.is_urgent(0)
         };
-        let waves = [(4, 0), (25, 0), (25, 250), (250, 250)];
-        assert_eq!(waves.map(is_urgent), [true, false, true, false]);
+        assert_eq!([(4, true), (25, true), (25, false)].map(is_urgent), [true, false, true]);
     }
 
     #[test]

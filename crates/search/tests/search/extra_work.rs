@@ -481,11 +481,10 @@ fn a_batch_with_little_time_asks_all_labs_at_once() {
     for (time, asked_at_once) in [(ms(930), 7), (ms(400), 50)] {
         let (mut gateway, view, now) = gateway(LABS);
         let packed = PackedBatch::new(&[query()]);
-        gateway.submit(
-            view.route(BatchParams::default(), packed, &Selection::default()),
-            now + time,
-            now,
-        );
+        // Idle labs would not wait for the wave of a standard search.
+        let options = spectra::SearchOptions { k: 11, ..Default::default() };
+        let params = BatchParams { options, ..BatchParams::default() };
+        gateway.submit(view.route(params, packed, &Selection::default()), now + time, now);
         let commands = gateway.poll(now);
         let [Command::SendDown(_, frame)] = &commands[..] else { panic!("{commands:?}") };
         assert!(

@@ -186,13 +186,12 @@ fn mesh_whose_wave_gives_much_more() -> Mesh {
 }
 
 #[test]
-fn among_idle_labs_a_batch_soon_takes_no_longer_than_its_farthest_lab() {
+fn among_idle_labs_no_batch_takes_longer_than_its_farthest_lab() {
     let mut mesh = Mesh::new([200_000, 300_000]);
     let seen = Vec::from_iter((0..200).map(|_| mesh.search("ada", &Selection::default())));
-    let at_once = seen[0].asked.values().filter(|&&(after, _)| after == 0);
-    assert_eq!((seen[0].guess, at_once.count(), seen[0].took_ms), (0, 4, 440));
-    assert!(seen[100..].iter().all(|it| it.guess > 100_000 && it.took_ms == 340));
-    assert!(seen.iter().all(|it| !it.was_repaired));
+    assert_eq!(seen[0].far_regions(), [(100, 200_000), (80, 1), (0, 0)]);
+    assert!(seen[100..].iter().all(|it| it.guess > 100_000));
+    assert!(seen.iter().all(|it| it.took_ms == 340 && !it.was_repaired));
 }
 
 #[test]
@@ -211,17 +210,17 @@ fn a_late_wave_holds_no_lab_back_beyond_that_time() {
 }
 
 #[test]
-fn busy_labs_all_wait_for_the_wave_of_a_large_batch_but_not_of_a_small_one() {
-    for (queue_ms, extra_wait_ms) in [(80, 20), (130, 50)] {
+fn busy_labs_all_wait_for_the_wave_with_or_without_guesses() {
+    for (queue_ms, spectra) in [(80, 100), (130, 100), (80, 2)] {
         let mut mesh = mesh_whose_wave_gives_much_more();
-        (mesh.queue_ms, mesh.spectra) = (queue_ms, 100);
-        let seen = mesh.search_often(20).pop().unwrap();
-        assert_eq!(seen.far_regions(), [(SEARCH_MS + queue_ms, 600_000); 3]);
-        assert!(!seen.was_repaired);
-        mesh.spectra = 2;
-        let seen = mesh.search("ada", &Selection::default());
-        assert_eq!(seen.far_regions()[2].0, 0);
-        assert_eq!(seen.took_ms, 340 + queue_ms + extra_wait_ms);
+        (mesh.queue_ms, mesh.spectra) = (queue_ms, spectra);
+        let learnt = mesh.search_often(20).pop().unwrap();
+        let first = mesh.search("di", &Selection::default());
+        assert!(learnt.guess > 0 && first.guess == 0);
+        for seen in [learnt, first] {
+            assert_eq!(seen.far_regions(), [(SEARCH_MS + queue_ms, 600_000); 3]);
+            assert!(!seen.was_repaired);
+        }
     }
 }
 

@@ -18,21 +18,20 @@ use spectra::SearchOptions;
 
 use self::features::{Features, Traffic};
 use self::model::Model;
-use super::wave::MOST_PATIENCE;
 use crate::tuning::ms;
 use crate::{Batch, Hits, Work};
 
-/// The margins of a batch without patience, and of one with the most, which has no time for a repair.
+/// The margins of a hurried batch, and of one that waits for its wave and so has no time for a repair.
 /// A debt widens the margin too. They are too small for about one spectrum in 20,000, and one in 100,000.
 const MARGINS: [f32; 2] = [7.0, 8.5];
 /// With less time a repair would not fit, and with more nobody minds the wave.
-const BUDGETS: RangeInclusive<Duration> = ms(800)..=ms(3000);
+pub(super) const BUDGETS: RangeInclusive<Duration> = ms(800)..=ms(3000);
 /// Each guessed batch earns 1. A repair costs this, so guessing stops if more than one in so many needs one.
 const PRICE_OF_A_REPAIR: f32 = 16.0;
 /// The same for a repair that some lab has missed.
 const PRICE_OF_A_LOSS: f32 = 400.0;
 const MOST_CREDIT: f32 = 1000.0;
-/// If fewer of the latest spectra have a guess, every lab had better wait for the wave.
+/// If fewer of the latest spectra have a guess, they are not worth the risk of a repair.
 const LEAST_GUESSED_SHARE: f32 = 0.5;
 const SPECTRA_REMEMBERED: f32 = 100.0;
 /// Few spectra have k hits that reach this.
@@ -67,8 +66,10 @@ struct Lessons {
 /// Batches since the gateway started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GuessCounts {
+    /// Their far labs did not wait for the first wave.
+    pub hurried: u64,
     pub guessed: u64,
-    /// Those of them that were searched again, because a guess was too high or seemed so.
+    /// The guessed ones that were searched again, because a guess was too high or seemed so.
     pub repaired: u64,
 }
 
@@ -94,7 +95,7 @@ pub(super) struct Hindsight {
 impl Guesser {
     /// One model serves one kind of search. It must be of all labs, so that no lab is told anything
     /// of a query that it could not have seen.
-    pub fn forecast(&mut self, batch: &Batch, patience: Duration) -> Option<Forecast> {
+    pub fn forecast(&mut self, batch: &Batch, is_hurried: bool) -> Option<Forecast> {
         let params = &batch.params;
         let is_usual = params.work == Work::Search && params.options == SearchOptions::default();
         if !is_usual || !batch.is_of_all || params.context.is_some() {
@@ -105,8 +106,8 @@ impl Guesser {
         let own = self.lessons_for_forecast(&params.researcher);
         let known = features.iter().take_while(|_| own.model.is_ready());
         let [least, most] = MARGINS;
-        let margin = least
-            + (most - least) * patience.div_duration_f32(MOST_PATIENCE).max(own.debt / MOST_CREDIT);
+        let caution = if is_hurried { own.debt / MOST_CREDIT } else { 1.0 };
+        let margin = least + (most - least) * caution;
         let guesses = known.map(|it| own.model.guess(it, margin)).collect();
         Some(Forecast { researcher: params.researcher.clone(), features, guesses, is_used: false })
     }

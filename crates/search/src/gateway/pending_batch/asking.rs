@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{MOST_TRIES, Outbox, PendingBatch, is_hopeless};
 use crate::gateway::findings::{Round, Verdict};
+use crate::gateway::thresholds::{Occasion, choose};
 use crate::{BatchParams, QuerySubset, Request};
 
 /// A repair with less time than this is as urgent as a first wave.
@@ -37,11 +38,9 @@ impl PendingBatch {
         if due.is_empty() {
             return;
         }
-        let mut thresholds = match self.findings.rounds.is_empty() {
-            true => vec![0; self.spectra()],
-            false => self.best_thresholds(),
-        };
-        thresholds.iter_mut().zip(&self.guesses).for_each(|(it, &guess)| *it = guess.max(*it));
+        let params = &self.batch.params;
+        let best = (!self.findings.rounds.is_empty()).then(|| self.findings.best(&params.options));
+        let thresholds = choose(Occasion::Search { guesses: &self.guesses, best }, params);
         let is_read = self.batch.params.is_read();
         for (is_first_wave, is_exact) in
             [(true, true), (true, false), (false, true), (false, false)]
@@ -78,7 +77,8 @@ impl PendingBatch {
             return;
         }
         self.repaired_labs += if is_too_high { exact.len() + vouching.len() } else { 0 };
-        let thresholds = self.findings.lasting_thresholds(verdict, &self.labs, &self.batch.params);
+        let sound = &self.findings.sound_hits(verdict, &self.labs);
+        let thresholds = choose(Occasion::Repair { sound }, &self.batch.params);
         let is_first_wave = is_too_high && self.cut_off < outbox.now + SHORT_OF_TIME;
         for asking in [Asking::new(exact, true), Asking::new(vouching, false)] {
             self.ask(Asking { is_repair: true, is_first_wave, ..asking }, &thresholds, outbox);

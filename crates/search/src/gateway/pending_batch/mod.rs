@@ -96,7 +96,7 @@ impl PendingBatch {
         cut_off: Instant,
         now: Instant,
     ) -> Self {
-        let patience = first_wave.as_ref().map_or(Duration::ZERO, |wave| wave.patience);
+        let put_off = first_wave.as_ref().map_or(Duration::ZERO, |wave| wave.delay(&batch));
         let latest_review = cut_off.saturating_duration_since(now) * 7 / 10;
         PendingBatch {
             id,
@@ -114,7 +114,7 @@ impl PendingBatch {
             has_due: true,
             has_news: true,
             is_plain: batch.params.is_read() && batch.guesses.is_empty(),
-            next_review: now + (FIRST_REVIEW + patience).min(latest_review),
+            next_review: now + (FIRST_REVIEW + put_off).min(latest_review),
             busy_review: Some(now + FIRST_BUSY_REVIEW.min(latest_review)),
             batch,
         }
@@ -288,11 +288,6 @@ impl PendingBatch {
 
     fn awaits_at_most(&self, labs: usize) -> bool {
         self.labs.iter().filter(|(lab, _)| lab.is_open()).nth(labs).is_none()
-    }
-
-    fn best_thresholds(&mut self) -> Vec<u32> {
-        let options = &self.batch.params.options;
-        self.findings.best(options).thresholds(self.batch.packed.len(), options)
     }
 
     /// When the batch has something to do even if no reply comes.
