@@ -1,74 +1,92 @@
-//! Whether the labs have the CPU to start a batch before its first wave has given thresholds.
+//! Whether labs have the CPU to start a batch before its first wave has given thresholds.
 //!
-//! That spares the researcher a round trip, and can double the far labs' work. So a gateway hurries
-//! only so many spectra a second. That rate grows only while it is used, so a sudden load finds it
-//! little higher than the labs have borne. At any sign of strain it halves, and all hurry pauses.
+//! That spares the researcher a round trip, and can double a far lab's work. The time for which
+//! requests wait at the labs grows long before they are full, so the hurry ends early, and by degrees.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::tuning::ms;
-use crate::{Answer, Backlog, Reason};
+use rustc_hash::FxHashMap;
+use spectra::LabId;
 
-/// In spectra a second, each searched at every lab.
-const FIRST_RATE: f64 = 1000.0;
-/// Each second the rate grows by this share, and by so many spectra.
-const GROWTH: (f64, f64) = (0.1, 25.0);
-/// Labs near their limit show some strain more often than this.
-const PAUSE: Duration = ms(5000);
-/// What is not used is saved for this long, since batches come unevenly.
-const SAVED_FOR: Duration = ms(1000);
+use crate::overload::backlog::USUAL_BUDGET;
+use crate::tuning::ms;
+use crate::{Answer, Backlog, Priority, Reason};
+
 /// Idle labs have less delay than this.
 const BUSY_AT: f64 = 0.04;
+/// As the mean wait at the labs goes through this range, the hurried share falls from all to none.
+const EASING_OFF: Range<Duration> = ms(12)..ms(20);
+/// Means are taken over about this long.
+const MEMORY: Duration = ms(1000);
+/// The labs' delay shows a surge too late. So the hurried spectra of about a second may exceed
+/// their usual number only by this share, and by so many.
+const SURGE: (f64, f64) = (0.5, 1000.0);
+const USUAL_OVER: Duration = ms(5000);
+/// A lab that has shed a batch is not hurried for this long.
+const SPARED_FOR: Duration = ms(30_000);
 
 pub(super) fn are_labs_busy(backlog: Backlog) -> bool {
     backlog.delay() > BUSY_AT
 }
 
-/// A backlog shows only what many labs share, and this shows a single one that cannot keep up.
-pub(super) fn has_shed_lab(answer: &Answer) -> bool {
-    answer.missing.values().any(|it| matches!(it, Reason::Overloaded | Reason::SlowAndStalled))
-}
-
+#[derive(Default)]
 pub(super) struct SpareCpu {
-    rate: f64,
-    /// The spectra that may be hurried now. A large batch can overdraw it.
-    credit: f64,
-    /// The credit is that of this time, which lies ahead during a pause.
-    counted: Option<Instant>,
+    /// In seconds.
+    mean_wait: f64,
+    /// Hurried spectra a second, each searched at every lab: of late, and usually.
+    rates: [f64; 2],
+    /// Each batch adds the hurried share, and a hurried one takes 1.
+    turn: f64,
+    updated: Option<Instant>,
+    /// A backlog shows only what many labs share. These cannot keep up by themselves.
+    slow_labs: FxHashMap<LabId, SlowLab>,
 }
 
-impl Default for SpareCpu {
-    fn default() -> SpareCpu {
-        SpareCpu { rate: FIRST_RATE, credit: FIRST_RATE * SAVED_FOR.as_secs_f64(), counted: None }
-    }
+struct SlowLab {
+    until: Instant,
+    /// The mean rank of the batches that it has shed. They lie evenly between its cut and 1.
+    shed_rank: f64,
 }
 
 impl SpareCpu {
-    pub fn note_strain(&mut self, now: Instant) {
-        if !self.is_paused(now) {
-            self.rate /= 2.0;
+    /// Whether a batch of so much `work` may be hurried. If so, it is counted.
+    pub fn take(&mut self, work: f64, backlog: Backlog, now: Instant) -> bool {
+        let passed = self.updated.replace(now).map_or(Duration::ZERO, |then| now - then);
+        let kept = |memory| (-passed.div_duration_f64(memory)).exp();
+        let wait = USUAL_BUDGET.as_secs_f64() * backlog.delay();
+        self.mean_wait = wait + (self.mean_wait - wait) * kept(MEMORY);
+        let [lately, usually] = [self.rates[0] * kept(MEMORY), self.rates[1] * kept(USUAL_OVER)];
+        self.slow_labs.retain(|_, lab| now < lab.until);
+
+        let [all, none] = [EASING_OFF.start, EASING_OFF.end].map(|it| it.as_secs_f64());
+        let is_surge = lately > usually * (1.0 + SURGE.0) + SURGE.1;
+        if !are_labs_busy(backlog) && !is_surge {
+            self.turn += ((none - self.mean_wait) / (none - all)).clamp(0.0, 1.0);
         }
-        (self.credit, self.counted) = (0.0, Some(now + PAUSE));
+        let hurried = self.turn.floor();
+        self.turn -= hurried;
+        let added = |memory: Duration| hurried * work / memory.as_secs_f64();
+        self.rates = [lately + added(MEMORY), usually + added(USUAL_OVER)];
+        hurried > 0.0
     }
 
-    /// Whether a batch of so much `work` may be hurried. If so, it is charged.
-    pub fn take(&mut self, work: f64, now: Instant) -> bool {
-        if self.is_paused(now) {
-            return false;
+    /// Learns which labs shed, from the answer to a batch of this `priority`.
+    pub fn note_answer(&mut self, answer: &Answer, priority: Priority, now: Instant) {
+        let (until, rank) = (now + SPARED_FOR, priority.rank().min(1.0));
+        for (&ordinal, reason) in &answer.missing {
+            if matches!(reason, Reason::Overloaded | Reason::SlowAndStalled) {
+                let lab = self.slow_labs.entry(answer.roster[usize::from(ordinal)].id);
+                let lab = lab.or_insert(SlowLab { until, shed_rank: 1.0 });
+                *lab = SlowLab { until, shed_rank: (lab.shed_rank * 7.0 + rank) / 8.0 };
+            }
         }
-        let passed = self.counted.replace(now).map_or(Duration::ZERO, |then| now - then);
-        let most = self.rate * SAVED_FOR.as_secs_f64();
-        self.credit = (self.credit + self.rate * passed.as_secs_f64()).min(most);
-        if self.credit < most / 2.0 || self.rate < FIRST_RATE {
-            self.rate += (self.rate * GROWTH.0 + GROWTH.1) * passed.min(SAVED_FOR).as_secs_f64();
-        }
-        let has_credit = self.credit > 0.0;
-        self.credit -= if has_credit { work } else { 0.0 };
-        has_credit
     }
 
-    fn is_paused(&self, now: Instant) -> bool {
-        self.counted.is_some_and(|counted| now < counted)
+    /// Whether the lab is slow, and would probably still search a batch of this `priority`.
+    pub fn needs_threshold(&self, lab: LabId, priority: Priority) -> bool {
+        let cut = self.slow_labs.get(&lab).map(|lab| 2.0 * lab.shed_rank - 1.0);
+        cut.is_some_and(|cut| priority.rank().min(1.0) <= cut)
     }
 }
 
@@ -76,14 +94,14 @@ impl SpareCpu {
 mod tests {
     use super::*;
 
-    /// For each second, how many of so many batches of 100 spectra are hurried.
-    fn hurried(seconds: &[(u32, bool)]) -> Vec<usize> {
+    /// For each second of so many batches of 100 spectra, and of such a wait: how many are hurried.
+    fn hurried(seconds: &[(u32, u64)]) -> Vec<usize> {
         let (mut cpu, mut now) = (SpareCpu::default(), Instant::now());
-        let second = |&(batches, is_strained): &(u32, bool)| {
+        let second = |&(batches, wait): &(u32, u64)| {
+            let backlog = Backlog::default().behind(ms(wait));
             let take = |_: &u32| {
                 now += ms(1000) / batches;
-                is_strained.then(|| cpu.note_strain(now));
-                cpu.take(100.0, now)
+                cpu.take(100.0, backlog, now)
             };
             (0..batches).filter(take).count()
         };
@@ -92,21 +110,26 @@ mod tests {
 
     #[test]
     fn a_steady_load_on_idle_labs_is_soon_hurried_whole() {
-        assert_eq!(hurried(&[(10, false); 20]), [10; 20]);
-        assert_eq!(hurried(&[(100, false); 30])[25..], [100; 5]);
+        assert_eq!(hurried(&[(10, 8); 20]), [10; 20]);
+        assert_eq!(hurried(&[(100, 8); 30])[15..], [100; 15]);
     }
 
     #[test]
     fn a_surge_after_a_long_calm_is_hardly_hurried() {
-        let seconds = [&[(5, false); 600][..], &[(500, false)]].concat();
-        assert!(hurried(&seconds)[600] < 30);
+        let seconds = [&[(5, 0); 600][..], &[(500, 0)]].concat();
+        assert!(hurried(&seconds)[600] < 500 / 8);
     }
 
     #[test]
-    fn after_a_strain_nothing_is_hurried_for_a_while_and_then_half_as_much() {
-        let seconds = [&[(50, false); 20][..], &[(50, true); 3], &[(50, false); 20]].concat();
+    fn the_longer_requests_wait_at_the_labs_the_fewer_batches_are_hurried() {
+        let settled = [10, 16, 22].map(|wait| hurried(&[(10, wait); 10])[9]);
+        assert!(matches!(settled, [10, 5 | 6, 0]), "{settled:?}");
+    }
+
+    #[test]
+    fn the_hurry_stops_at_once_among_busy_labs_and_comes_back_after_them() {
+        let seconds = [&[(10, 8); 5][..], &[(10, 200); 2], &[(10, 8); 6]].concat();
         let hurried = hurried(&seconds);
-        assert_eq!(hurried[19..28], [50, 0, 0, 0, 0, 0, 0, 0, 0]);
-        assert!(hurried[28] < 35 && hurried[42] == 50, "{hurried:?}");
+        assert_eq!((&hurried[4..9], hurried[12]), (&[10, 0, 0, 0, 0][..], 10));
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct FirstWave {
     waits: Vec<Duration>,
     /// Those of the waits that have not ended.
     ends: BTreeSet<Duration>,
+    /// Some lab waits for all of it.
+    is_awaited: bool,
     started: Instant,
 }
 
@@ -64,12 +66,8 @@ impl FirstWave {
             return Vec::new();
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
-        let size = match is_hurried && tuning.first_wave > 0 {
-            true if labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM => 0,
-            // A lab that would not wait anyway loses nothing by being in the wave.
-            true => size,
-            false => size.min(tuning.first_wave),
-        };
+        let is_needless = is_hurried && labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM;
+        let size = if is_needless { 0 } else { size.min(tuning.first_wave) };
         let (done, due) = batch
             .targets
             .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));
@@ -82,27 +80,34 @@ impl FirstWave {
 
     pub fn new(ordinals: Vec<u16>, now: Instant) -> FirstWave {
         let (waits, ends) = Default::default();
-        FirstWave { ordinals, waits, ends, started: now }
+        FirstWave { ordinals, waits, ends, is_awaited: true, started: now }
     }
 
     /// Holds a lab back only for the time that it has to spare, and not at all if a `usual` wave takes longer.
+    /// A slow lab waits for the whole wave.
     pub fn within_spare_time(
         self,
         batch: &Batch,
         usual: Duration,
         round_trip: impl Fn(LabId) -> Option<Duration>,
+        is_slow: impl Fn(LabId) -> bool,
     ) -> FirstWave {
         let trips = batch.targets.iter().map(|target| round_trip(target.lab).unwrap_or_default());
         let trips = Vec::from_iter(trips);
         let longest = trips.iter().copied().max().unwrap_or_default();
         let (mut waits, mut ends) = (vec![Duration::ZERO; batch.roster.len()], BTreeSet::new());
         for (target, trip) in batch.targets.iter().zip(trips) {
-            if longest - trip > usual.min(LONGEST_USUAL) && !self.has(target.ordinal) {
+            if self.has(target.ordinal) {
+                continue;
+            }
+            if is_slow(target.lab) {
+                waits[usize::from(target.ordinal)] = Duration::MAX;
+            } else if longest - trip > usual.min(LONGEST_USUAL) {
                 waits[usize::from(target.ordinal)] = longest - trip;
                 ends.insert(longest - trip);
             }
         }
-        FirstWave { waits, ends, ..self }
+        FirstWave { is_awaited: waits.contains(&Duration::MAX), waits, ends, ..self }
     }
 
     pub fn holds_back(&self, lab: u16, waited: Duration) -> bool {
@@ -110,14 +115,15 @@ impl FirstWave {
     }
 
     /// Whether no tier may hold `lab` up. That costs a frame, which a large wave is worth only if
-    /// the batch waits for it.
+    /// some lab waits for it. A slow lab that has waited must catch up with the hurried ones.
     pub fn is_urgent(&self, lab: u16) -> bool {
-        (self.waits.is_empty() || self.ordinals.len() <= LARGE_WAVE) && self.has(lab)
+        (self.is_awaited || self.ordinals.len() <= LARGE_WAVE) && self.has(lab)
+            || self.waits.get(usize::from(lab)) == Some(&Duration::MAX)
     }
 
     /// By how much it may put off the time by which the batch's guesses must have come true.
     pub fn delay(&self, batch: &Batch) -> Duration {
-        if self.waits.is_empty() && !batch.guesses.is_empty() { LIMIT } else { Duration::ZERO }
+        if self.is_awaited && !batch.guesses.is_empty() { LIMIT } else { Duration::ZERO }
     }
 
     /// Whether the wait of some lab has ended since the last call.
@@ -181,9 +187,9 @@ mod tests {
 
     #[test]
     fn a_wave_is_urgent_if_it_is_small_or_is_waited_for() {
-        let is_urgent = |(size, is_hurried)| {
+        let is_urgent = |(size, is_hurried): (u16, bool)| {
             let wave = FirstWave::new((0..size).collect(), Instant::now());
-            FirstWave { waits: vec![Duration::ZERO; usize::from(is_hurried)], ..wave }.is_urgent(0)
+            FirstWave { is_awaited: !is_hurried, ..wave }.is_urgent(0)
         };
         assert_eq!([(4, true), (25, true), (25, false)].map(is_urgent), [true, false, true]);
     }

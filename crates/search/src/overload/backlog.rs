@@ -54,7 +54,7 @@ impl Backlog {
     }
 
     /// As seen through an aggregator that is itself so late.
-    pub(super) fn behind(self, lag: Duration) -> Backlog {
+    pub(crate) fn behind(self, lag: Duration) -> Backlog {
         self.with_delay(self.delay() + lag.div_duration_f64(USUAL_BUDGET))
     }
 

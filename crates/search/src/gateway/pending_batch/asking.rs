@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{MOST_TRIES, Outbox, PendingBatch, is_hopeless};
 use crate::gateway::findings::{Round, Verdict};
 use crate::gateway::thresholds::{Occasion, choose};
+use crate::gateway::wave::FirstWave;
 use crate::{BatchParams, QuerySubset, Request};
 
 /// A repair with less time than this is as urgent as a first wave.
@@ -28,7 +29,8 @@ impl Asking {
 }
 
 impl PendingBatch {
-    pub(super) fn ask_those_due(&mut self, outbox: &mut Outbox) {
+    /// The first wave may just have `ended`.
+    pub(super) fn ask_those_due(&mut self, ended: Option<&FirstWave>, outbox: &mut Outbox) {
         let wave = self.first_wave.as_ref().map(|wave| (wave, wave.waited(outbox.now)));
         let is_in_turn = |lab| wave.is_none_or(|(wave, waited)| !wave.holds_back(lab, waited));
         let due = self.labs.iter().filter(|&(standing, lab)| standing.is_due && is_in_turn(lab));
@@ -49,7 +51,7 @@ impl PendingBatch {
                 // After a read, those that must vouch differ only in their targets.
                 is_exact == (is_read || self.labs.has_exact_pin(*lab))
                     && is_first_wave
-                        == self.first_wave.as_ref().is_some_and(|it| it.is_urgent(*lab))
+                        == self.first_wave.as_ref().or(ended).is_some_and(|it| it.is_urgent(*lab))
             };
             let asking = Asking::new(due.extract_if(.., is_of_kind).collect(), is_exact);
             self.ask(Asking { is_first_wave, ..asking }, &thresholds, outbox);

@@ -241,7 +241,7 @@ impl PendingBatch {
         outbox.wave_took = ended.as_ref().map(|wave| wave.waited(now));
         self.has_due |= self.first_wave.as_mut().is_some_and(|wave| wave.lets_more_go(now));
         if std::mem::take(&mut self.has_due) || ended.is_some() {
-            self.ask_those_due(outbox);
+            self.ask_those_due(ended.as_ref(), outbox);
         }
         // While a lab without ceilings is awaited, the answer could not go yet anyway.
         let may_be_over = self.awaits_at_most(self.findings.labs_with_ceilings());
