@@ -11,18 +11,20 @@ use spectra::LabId;
 
 use crate::overload::backlog::USUAL_BUDGET;
 use crate::tuning::ms;
-use crate::{Answer, Backlog, Priority, Reason};
+use crate::{Answer, Backlog, Reason};
 
 /// Idle labs have less delay than this.
 const BUSY_AT: f64 = 0.04;
 /// As the mean wait at the labs goes through this range, the hurried share falls from all to none.
 const EASING_OFF: Range<Duration> = ms(12)..ms(20);
-/// Means are taken over about this long.
-const MEMORY: Duration = ms(1000);
-/// The labs' delay shows a surge too late. So the hurried spectra of about a second may exceed
-/// their usual number only by this share, and by so many.
+/// A gateway that has just started knows nothing of the load, and may have come into a full mesh.
+const FIRST_WAIT: Duration = ms(30);
+/// What is usual is a mean over about this long. A full mesh has shorter lulls.
+const USUAL_OVER: Duration = ms(4000);
+const LATELY: Duration = ms(1000);
+/// The labs' delay shows a surge too late. So the rate of hurried spectra may exceed its usual
+/// height only by this share, and by so many a second.
 const SURGE: (f64, f64) = (0.5, 1000.0);
-const USUAL_OVER: Duration = ms(5000);
 /// A lab that has shed a batch is not hurried for this long.
 const SPARED_FOR: Duration = ms(30_000);
 
@@ -30,7 +32,6 @@ pub(super) fn are_labs_busy(backlog: Backlog) -> bool {
     backlog.delay() > BUSY_AT
 }
 
-#[derive(Default)]
 pub(super) struct SpareCpu {
     /// In seconds.
     mean_wait: f64,
@@ -39,14 +40,15 @@ pub(super) struct SpareCpu {
     /// Each batch adds the hurried share, and a hurried one takes 1.
     turn: f64,
     updated: Option<Instant>,
-    /// A backlog shows only what many labs share. These cannot keep up by themselves.
-    slow_labs: FxHashMap<LabId, SlowLab>,
+    /// A backlog shows only what many labs share. These cannot keep up by themselves, until then.
+    slow_labs: FxHashMap<LabId, Instant>,
 }
 
-struct SlowLab {
-    until: Instant,
-    /// The mean rank of the batches that it has shed. They lie evenly between its cut and 1.
-    shed_rank: f64,
+impl Default for SpareCpu {
+    fn default() -> SpareCpu {
+        let (rates, turn, updated, slow_labs) = Default::default();
+        SpareCpu { mean_wait: FIRST_WAIT.as_secs_f64(), rates, turn, updated, slow_labs }
+    }
 }
 
 impl SpareCpu {
@@ -55,9 +57,9 @@ impl SpareCpu {
         let passed = self.updated.replace(now).map_or(Duration::ZERO, |then| now - then);
         let kept = |memory| (-passed.div_duration_f64(memory)).exp();
         let wait = USUAL_BUDGET.as_secs_f64() * backlog.delay();
-        self.mean_wait = wait + (self.mean_wait - wait) * kept(MEMORY);
-        let [lately, usually] = [self.rates[0] * kept(MEMORY), self.rates[1] * kept(USUAL_OVER)];
-        self.slow_labs.retain(|_, lab| now < lab.until);
+        self.mean_wait = wait + (self.mean_wait - wait) * kept(USUAL_OVER);
+        let [lately, usually] = [self.rates[0] * kept(LATELY), self.rates[1] * kept(USUAL_OVER)];
+        self.slow_labs.retain(|_, until| now < *until);
 
         let [all, none] = [EASING_OFF.start, EASING_OFF.end].map(|it| it.as_secs_f64());
         let is_surge = lately > usually * (1.0 + SURGE.0) + SURGE.1;
@@ -67,26 +69,20 @@ impl SpareCpu {
         let hurried = self.turn.floor();
         self.turn -= hurried;
         let added = |memory: Duration| hurried * work / memory.as_secs_f64();
-        self.rates = [lately + added(MEMORY), usually + added(USUAL_OVER)];
+        self.rates = [lately + added(LATELY), usually + added(USUAL_OVER)];
         hurried > 0.0
     }
 
-    /// Learns which labs shed, from the answer to a batch of this `priority`.
-    pub fn note_answer(&mut self, answer: &Answer, priority: Priority, now: Instant) {
-        let (until, rank) = (now + SPARED_FOR, priority.rank().min(1.0));
-        for (&ordinal, reason) in &answer.missing {
+    pub fn note_answer(&mut self, answer: &Answer, now: Instant) {
+        for (&lab, reason) in &answer.missing {
             if matches!(reason, Reason::Overloaded | Reason::SlowAndStalled) {
-                let lab = self.slow_labs.entry(answer.roster[usize::from(ordinal)].id);
-                let lab = lab.or_insert(SlowLab { until, shed_rank: 1.0 });
-                *lab = SlowLab { until, shed_rank: (lab.shed_rank * 7.0 + rank) / 8.0 };
+                self.slow_labs.insert(answer.roster[usize::from(lab)].id, now + SPARED_FOR);
             }
         }
     }
 
-    /// Whether the lab is slow, and would probably still search a batch of this `priority`.
-    pub fn needs_threshold(&self, lab: LabId, priority: Priority) -> bool {
-        let cut = self.slow_labs.get(&lab).map(|lab| 2.0 * lab.shed_rank - 1.0);
-        cut.is_some_and(|cut| priority.rank().min(1.0) <= cut)
+    pub fn is_slow(&self, lab: LabId) -> bool {
+        self.slow_labs.contains_key(&lab)
     }
 }
 
@@ -97,6 +93,8 @@ mod tests {
     /// For each second of so many batches of 100 spectra, and of such a wait: how many are hurried.
     fn hurried(seconds: &[(u32, u64)]) -> Vec<usize> {
         let (mut cpu, mut now) = (SpareCpu::default(), Instant::now());
+        assert!(!cpu.take(1.0, Backlog::default(), now));
+        now += ms(60_000);
         let second = |&(batches, wait): &(u32, u64)| {
             let backlog = Backlog::default().behind(ms(wait));
             let take = |_: &u32| {
@@ -122,14 +120,14 @@ mod tests {
 
     #[test]
     fn the_longer_requests_wait_at_the_labs_the_fewer_batches_are_hurried() {
-        let settled = [10, 16, 22].map(|wait| hurried(&[(10, wait); 10])[9]);
-        assert!(matches!(settled, [10, 5 | 6, 0]), "{settled:?}");
+        let settled = [10, 16, 22].map(|wait| hurried(&[(10, wait); 30])[29]);
+        assert!(matches!(settled, [10, 4..=6, 0]), "{settled:?}");
     }
 
     #[test]
     fn the_hurry_stops_at_once_among_busy_labs_and_comes_back_after_them() {
-        let seconds = [&[(10, 8); 5][..], &[(10, 200); 2], &[(10, 8); 6]].concat();
+        let seconds = [&[(10, 8); 5][..], &[(10, 200); 2], &[(10, 8); 15]].concat();
         let hurried = hurried(&seconds);
-        assert_eq!((&hurried[4..9], hurried[12]), (&[10, 0, 0, 0, 0][..], 10));
+        assert_eq!((&hurried[4..12], hurried[21]), (&[10, 0, 0, 0, 0, 0, 0, 0][..], 10));
     }
 }

@@ -36,7 +36,7 @@ impl Priority {
         Priority::of(-rank.ln())
     }
 
-    pub(crate) fn rank(self) -> f64 {
+    pub(super) fn rank(self) -> f64 {
         (-self.value()).exp()
     }
 
