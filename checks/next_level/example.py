@@ -13,7 +13,6 @@ VERSION = [
 # 2. Other bytes on a link. The sender looks at the link's version, and the receiver understands both.
 #    Every frame from a parent gets a new kind, and a preface with the new option of each request.
 SEARCH_FRAMES = [
-    instead_of("node", ["fn add_child", "DownEncoder::default()"], "DownEncoder::of_version(sender.version())"),
     after("search", ["pub use super::down_frames::{", "DownDecoder"], " as OldDecoder"),
     after("search", ["pub use super::down_frames::{", "DownEncoder"], " as OldEncoder"),
     beside("search", "pub use super::down_frames::{", """
@@ -26,7 +25,7 @@ SEARCH_FRAMES = [
 
         impl DownEncoder {
             pub fn of_version(version: u16) -> DownEncoder {
-                DownEncoder(OldEncoder::default(), version)
+                DownEncoder(OldEncoder::of_version(version), version)
             }
 
             pub fn encode(&mut self, messages: &[crate::Down]) -> Vec<bytes::Bytes> {

@@ -151,7 +151,7 @@ impl<M: Machine> Driver<M> {
             state.children.values().filter(is_older).for_each(|link| link.sender.close());
             let child = state.machine.node().add_child(kind, now);
             state.machine.node().set_version(child, sender.version());
-            let encoder = wire::DownEncoder::default();
+            let encoder = wire::DownEncoder::of_version(sender.version());
             let mut link = Downlink { node: peer.name.clone(), kind, sender, encoder };
             self.notices.all().iter().for_each(|posted| link.pass_on(posted));
             state.children.insert(child, link);

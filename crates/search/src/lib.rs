@@ -50,6 +50,7 @@ pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
 pub use parent_node::{ChildId, ChildKind, Command, ParentId, ParentNode};
 pub use phases::{Phase, PhaseHistogram, PhaseTimes};
+pub use protocol::bars::PackedBars;
 pub use protocol::by_context::{ByContext, ContextShare};
 pub use protocol::catch_up_hint::CatchUpHint;
 pub use protocol::count::{Count, Forms, MAX_SEQUENCES};

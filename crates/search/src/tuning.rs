@@ -19,6 +19,8 @@ pub struct Tuning {
     pub labs_per_first_wave_lab: usize,
     /// Whether labs may start from guessed thresholds, and far ones need not wait for the first wave.
     pub guess_thresholds: bool,
+    /// Whether a query tells labs the one or two best peptides that the first wave has found.
+    pub send_bars: bool,
     /// One search in so many starts from a guess that is far too high. It lets a fault test strike
     /// repairs, which are rare otherwise. It is off (0) because such a search is done twice: turn it on
     /// only in tests (`journal/whole-repairs.md`).
@@ -40,6 +42,7 @@ impl Default for Tuning {
             first_wave: 64,
             labs_per_first_wave_lab: 8,
             guess_thresholds: true,
+            send_bars: true,
             repair_drill_every: 0,
             hedge_after_ms: 130,
             stalled_ms: 380,

@@ -152,6 +152,12 @@ fn frames_down() -> Vec<Vec<u8>> {
         params.options.k = 10;
         request(params, target)
     }));
+    let mut barred = request(Default::default(), target);
+    if let Down::Request(Request { entries, .. }) = &mut barred {
+        let bars = [(0, &b"PEPK"[..], 900_000), (0, b"PEPR", 800_000)].into_iter();
+        *entries = QuerySubset::all(Arc::new(entries.pack().with_limits(&[300_000], bars)));
+    }
+    messages.push(barred);
     let alike = |micros| {
         let batch = |batch| request(BatchParams { batch, ..Default::default() }, target);
         vec![Down::Timestamp { micros, is_ping: true }, batch(1), batch(2)]
@@ -187,7 +193,13 @@ fn describe_down(message: &Down) -> Value {
         }) => {
             let entries = entries.pack().iter().map(|entry| {
                 let Query { key, charge, peaks } = entry.query.unpack();
-                json!([entry.number, entry.threshold, key, charge, Vec::from_iter(peaks.iter())])
+                let peaks = Vec::from_iter(peaks.iter());
+                let plain = json!([entry.number, entry.threshold, key, charge, peaks]);
+                let bars = entry.bars.iter().map(|(peptide, score)| json!([peptide, score]));
+                match entry.bars.is_empty() {
+                    true => plain,
+                    false => json!({"entry": plain, "bars": Vec::from_iter(bars)}),
+                }
             });
             json!({"Request": {
                 "id": id, "budget_ms": budget_ms, "is_first_wave": is_first_wave, "params": params,

@@ -3,20 +3,22 @@
 //! A reply has the top k over its labs, among the hits that reach its request's thresholds. It
 //! *settles* a spectrum for those labs unless it could be hiding a hit of the answer. That is so if
 //!
-//! - its threshold was above the answer's k-th score, or
+//! - its threshold was above the answer's k-th score,
+//! - it had a bar above that score, and the answer lacks the bar's peptide or has it below the bar, or
 //! - it has a *void* hit that reaches that score, and a void hit is among the k best of all replies.
 //!   A hit is void if its lab is not covered, or its deposit has been retired since it was asked for.
 //!
-//! A lab is covered once every spectrum is settled for it. Nothing else is assumed of a threshold or
-//! a pin, so a wrong one costs a second request, and never a right answer.
+//! A lab is covered once every spectrum is settled for it. Nothing else is assumed of a threshold,
+//! a bar or a pin, so a wrong one costs a second request, and never a right answer.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::BitAnd;
+use std::ops::{BitAnd, BitOr};
 
 use spectra::{HitRef, SearchOptions};
 
 use super::standings::{Pins, Standings};
+use super::thresholds::Limits;
 use crate::protocol::packed_batch::EntryMask;
 use crate::{BatchParams, ByContext, Count, Forms, Hits, Reply};
 
@@ -52,6 +54,14 @@ impl BitAnd for Spectra {
     }
 }
 
+impl BitOr for Spectra {
+    type Output = Spectra;
+
+    fn bitor(self, other: Spectra) -> Spectra {
+        Spectra(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+}
+
 /// One request of the gateway.
 pub(super) struct Round {
     pub fanout: u64,
@@ -59,8 +69,10 @@ pub(super) struct Round {
     pub is_tentative: bool,
     pub requires_lease: bool,
     pub is_repair: bool,
-    /// For each of the batch's spectra.
-    pub thresholds: Vec<u32>,
+    pub limits: Limits,
+    /// It asks only labs whose hits may become bars. Beside another lab's, the lack of a hit would
+    /// show that the other has a better one.
+    pub is_public: bool,
     /// By ordinal: whether the lab has had an outcome.
     pub is_heard: Vec<bool>,
 }
@@ -189,7 +201,7 @@ impl Findings {
                 let own = all.clone().filter(|(of, ..)| *of == place);
                 let shown = BTreeSet::from_iter(own.map(|(.., hit)| hit.deposit));
                 let lacking = all.filter(|&&(other, number, hit)| {
-                    hit.score >= round.thresholds[number].max(kth[number])
+                    hit.score >= round.limits.thresholds[number].max(kth[number])
                         && hit.deposit <= searched
                         && !shown.contains(&hit.deposit)
                         && !is_retired(&round.pins, hit)
@@ -222,7 +234,13 @@ impl Findings {
 
     /// The hits of each reply that the `verdict` does not hold to be void.
     pub fn sound_hits(&self, verdict: &Verdict, labs: &Standings) -> Vec<Hits> {
-        self.without_void(labs, &verdict.dropped)
+        self.without_void(self.parts.iter(), labs, &verdict.dropped)
+    }
+
+    /// The hits of each reply to a public round that are not void by now.
+    pub fn public_hits(&self, labs: &Standings) -> Vec<Hits> {
+        let public = self.parts.iter().filter(|part| self.rounds[part.round].is_public);
+        self.without_void(public, labs, &[])
     }
 
     fn is_void(&self, part: &Part, hit: HitRef, labs: &Standings, dropped: &[u16]) -> bool {
@@ -232,11 +250,16 @@ impl Findings {
             || is_retired(&labs.pins, hit) && !is_retired(&self.rounds[part.round].pins, hit)
     }
 
-    fn without_void(&self, labs: &Standings, dropped: &[u16]) -> Vec<Hits> {
+    fn without_void<'a>(
+        &self,
+        parts: impl Iterator<Item = &'a Part>,
+        labs: &Standings,
+        dropped: &[u16],
+    ) -> Vec<Hits> {
         let clean = |part: &Part| {
             part.hits.filter_map(|n, hit| (!self.is_void(part, hit, labs, dropped)).then_some(n))
         };
-        self.parts.iter().map(clean).collect()
+        parts.map(clean).collect()
     }
 
     /// The verdict on an answer with the hits of all labs that are current and not `dropped`.
@@ -249,24 +272,25 @@ impl Findings {
         if self.parts.iter().any(|part| !part.disowned.is_empty()) {
             tainted = Spectra::ALL;
         }
-        let cleaned = (tainted != Spectra::NONE)
-            .then(|| Hits::top_k(self.without_void(labs, dropped).iter(), &params.options));
+        let cleaned = (tainted != Spectra::NONE).then(|| {
+            Hits::top_k(self.without_void(self.parts.iter(), labs, dropped).iter(), &params.options)
+        });
         let hits = cleaned.as_ref().unwrap_or(&self.best.0);
         let thresholds = hits.thresholds(params.spectra.into(), &params.options);
 
         let start = |is_spared| if is_spared { Spectra::NONE } else { Spectra::ALL };
         let mut open = Vec::from_iter(labs.iter().map(|(lab, _)| start(lab.is_spared())));
+        let too_high = self.rounds.iter().map(|it| unproven(&it.limits, hits, &thresholds));
+        let too_high = Vec::from_iter(too_high);
         for part in &self.parts {
             let round = &self.rounds[part.round];
-            let asked = round.thresholds.iter().zip(&thresholds).zip(0..=u8::MAX);
-            let too_high = asked.filter(|((asked, kth), _)| asked > kth).map(|(_, number)| number);
             let hits = part.hits.iter().take_while(|_| cleaned.is_some());
             let hiding = hits.filter(|&(n, hit)| {
                 tainted.contains(n)
                     && hit.score >= thresholds[usize::from(n)]
                     && self.is_void(part, hit, labs, dropped)
             });
-            let doubted = Spectra::from_iter(too_high.chain(hiding.map(|(number, _)| number)));
+            let doubted = too_high[part.round] | hiding.map(|(number, _)| number).collect();
             // Nothing can be taken out of a count.
             let is_outdated = |lab| {
                 params.work.is_lookup()
@@ -302,6 +326,20 @@ impl Findings {
         let counts = counts.collect();
         (verdict.cleaned.unwrap_or(self.best.0), counts)
     }
+}
+
+/// The spectra for which these `limits` could hide a hit from an `answer` with these k-th scores.
+fn unproven(Limits { thresholds, bars }: &Limits, answer: &Hits, kth: &[u32]) -> Spectra {
+    let asked = thresholds.iter().zip(kth).zip(0..=u8::MAX);
+    let too_high = asked.filter(|((asked, kth), _)| asked > kth).map(|(_, number)| number);
+    let mut rest = answer.iter().peekable();
+    let unmet = bars.iter().filter(|&(number, bar)| {
+        while rest.next_if(|&(of, _)| of < number).is_some() {}
+        let mut own = rest.clone().take_while(|&(of, _)| of == number);
+        bar.score > kth[usize::from(number)]
+            && !own.any(|(_, hit)| hit.peptide == bar.peptide && hit.score >= bar.score)
+    });
+    too_high.chain(unmet.map(|(number, _)| number)).collect()
 }
 
 fn is_out(lab: u16, labs: &Standings, dropped: &[u16]) -> bool {

@@ -25,8 +25,15 @@ pub(super) struct Nameless {
 }
 
 impl Nameless {
-    /// Takes the nameless hits out of `reply`. False if they may have hidden another lab's.
-    pub fn sift(&mut self, reply: &mut Reply, test: IsNameless, options: &SearchOptions) -> bool {
+    /// Takes the nameless hits out of `reply`. False if they may have hidden another lab's. Also
+    /// false if its request `had_bars`, which let a lab go beyond its own top k.
+    pub fn sift(
+        &mut self,
+        reply: &mut Reply,
+        test: IsNameless,
+        had_bars: bool,
+        options: &SearchOptions,
+    ) -> bool {
         let (mut counts, mut spoilt) = ([0; MAX_QUERY_ENTRIES], BTreeSet::new());
         for (number, hit) in reply.hits.iter() {
             counts[usize::from(number)] += 1;
@@ -41,6 +48,7 @@ impl Nameless {
         }
         reply.hits = reply.hits.filter_map(|number, hit| (!test(hit.peptide)).then_some(number));
         let labs = reply.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Covered);
-        labs.count() == 1 || spoilt.iter().all(|&number| counts[number] < usize::from(options.k))
+        let has_room = |&number: &usize| counts[number] < usize::from(options.k);
+        !had_bars && (labs.count() == 1 || spoilt.iter().all(has_room))
     }
 }

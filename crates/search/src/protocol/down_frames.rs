@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spectra::{FragmentTolerance, LabId, PrecursorTolerance, SearchOptions};
 
+use super::bars;
 use super::framing::{MESSAGES, WireError, append, body};
 use super::known_pins::{PinsHeard, PinsSent, WirePins};
 use crate::{
@@ -57,15 +58,22 @@ enum WireParams<'a, BatchParams> {
     },
 }
 
-/// The parent's end of one link.
+/// The parent's end of one link, by default of the newest version.
 #[derive(Default)]
-pub struct DownEncoder(PinsSent);
+pub struct DownEncoder {
+    pins: PinsSent,
+    drops_bars: bool,
+}
 
 /// The child's end of one link. It must be given every frame once, in any order.
 #[derive(Default)]
 pub struct DownDecoder(PinsHeard);
 
 impl DownEncoder {
+    pub fn of_version(version: u16) -> DownEncoder {
+        DownEncoder { pins: PinsSent::default(), drops_bars: version < bars::SINCE_VERSION }
+    }
+
     /// The parts of one frame. Query entries are shared with their packed batch, and not copied.
     pub fn encode(&mut self, messages: &[Down]) -> Vec<Bytes> {
         let mut heads = Vec::with_capacity(2 * USUAL_HEAD_BYTES * messages.len());
@@ -77,7 +85,10 @@ impl DownEncoder {
             let head = match message {
                 Down::Request(request @ Request { params, .. }) => {
                     let first = parts.len();
-                    parts.extend(request.entries.runs());
+                    match self.drops_bars.then(|| request.entries.without_bars()).flatten() {
+                        Some(entries) => parts.push(entries),
+                        None => parts.extend(request.entries.runs()),
+                    }
                     let BatchParams { ref researcher, batch, spectra, priority, .. } = **params;
                     Head::Request {
                         id: request.id,
@@ -90,7 +101,7 @@ impl DownEncoder {
                             true => WireParams::Alike { researcher, batch, spectra, priority },
                             false => WireParams::Whole(params),
                         },
-                        pins: self.0.write(&request.targets, ping),
+                        pins: self.pins.write(&request.targets, ping),
                         entry_bytes: parts[first..].iter().map(Bytes::len).sum(),
                     }
                 }
@@ -118,7 +129,7 @@ impl DownEncoder {
     pub fn hear(&mut self, messages: &[Up]) {
         for message in messages {
             if let Up::Pong(timestamp) = message {
-                self.0.handle_pong(*timestamp);
+                self.pins.handle_pong(*timestamp);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! What the tiers say to each other, and how it is written.
 
+pub(crate) mod bars;
 pub(crate) mod by_context;
 pub(crate) mod catch_up_hint;
 pub(crate) mod count;

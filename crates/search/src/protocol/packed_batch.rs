@@ -6,10 +6,15 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use spectra::{MalformedQuery, PackedQuery, Peaks, Query};
 
+use super::bars::{self, PackedBars};
+
 /// A query entry's number is one byte.
 pub const MAX_QUERY_ENTRIES: usize = 256;
 /// The number, and the threshold in three bytes.
 const PREFIX_BYTES: usize = 4;
+/// A bit of the prefix's last byte, which no score reaches. After the query then come the length of
+/// its bars, in one byte, and the bars.
+const HAS_BARS: u8 = 0x80;
 
 /// One query spectrum on its way to the labs.
 #[derive(Clone, Copy, Debug)]
@@ -19,17 +24,35 @@ pub struct QueryEntry<'a> {
     /// Hits that score below this cannot matter.
     pub threshold: u32,
     pub query: PackedQuery<'a>,
+    pub bars: PackedBars<'a>,
 }
 
 impl<'a> QueryEntry<'a> {
     #[inline]
     fn split(bytes: &'a [u8]) -> Result<(QueryEntry<'a>, &'a [u8]), MalformedQuery> {
-        let (&prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>().ok_or(MalformedQuery)?;
-        let (query, rest) = PackedQuery::split(rest)?;
-        Ok((
-            QueryEntry { number: prefix[0], threshold: u32::from_le_bytes(prefix) >> 8, query },
-            rest,
-        ))
+        let (&(mut prefix), rest) =
+            bytes.split_first_chunk::<PREFIX_BYTES>().ok_or(MalformedQuery)?;
+        let (query, mut rest) = PackedQuery::split(rest)?;
+        let mut bars = PackedBars::default();
+        if prefix[PREFIX_BYTES - 1] & HAS_BARS != 0 {
+            prefix[PREFIX_BYTES - 1] ^= HAS_BARS;
+            let length = rest.split_off_first().map(|&length| usize::from(length));
+            let length = length.filter(|&it| it <= bars::MAX_BYTES).ok_or(MalformedQuery)?;
+            bars = PackedBars(rest.split_off(..length).ok_or(MalformedQuery)?);
+        }
+        let threshold = u32::from_le_bytes(prefix) >> 8;
+        Ok((QueryEntry { number: prefix[0], threshold, query, bars }, rest))
+    }
+
+    fn write(self, bytes: &mut Vec<u8>) {
+        let mut prefix = (self.threshold << 8 | u32::from(self.number)).to_le_bytes();
+        prefix[PREFIX_BYTES - 1] |= if self.bars.is_empty() { 0 } else { HAS_BARS };
+        bytes.extend(prefix);
+        bytes.extend_from_slice(self.query.bytes());
+        if !self.bars.is_empty() {
+            bytes.push(self.bars.0.len() as u8);
+            bytes.extend_from_slice(self.bars.0);
+        }
     }
 }
 
@@ -37,7 +60,8 @@ impl<'a> QueryEntry<'a> {
 #[derive(Clone, Debug)]
 pub struct PackedBatch {
     bytes: Bytes,
-    /// Where each query entry starts, and where the last one ends. The fullest batch takes 45 KB.
+    /// Where each query entry starts, and where the last one ends. The fullest batch takes 45 KB,
+    /// or 65 KB with bars.
     bounds: SmallVec<[u16; 16]>,
 }
 
@@ -74,14 +98,24 @@ impl PackedBatch {
         Ok(PackedBatch { bytes, bounds })
     }
 
-    /// The same query entries, each with its threshold.
-    pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> PackedBatch {
-        let mut bytes = self.bytes.to_vec();
-        for (&start, threshold) in self.bounds[..self.len()].iter().zip(thresholds) {
-            let prefix = &mut bytes[usize::from(start)..][..PREFIX_BYTES];
-            prefix[1..].copy_from_slice(&threshold.to_le_bytes()[..PREFIX_BYTES - 1]);
+    /// The same query entries, each with its threshold, and with those of its `bars` that it has
+    /// room for. They are a query entry's number, a peptide and a score, in order of number.
+    pub fn with_limits<'a>(
+        &self,
+        thresholds: &[u32],
+        bars: impl Iterator<Item = (u8, &'a [u8], u32)>,
+    ) -> PackedBatch {
+        let (mut bytes, mut bounds) = (Vec::with_capacity(self.bytes.len() * 9 / 8), smallvec![0]);
+        let (mut bars, mut own) = (bars.peekable(), Vec::new());
+        for (entry, &threshold) in self.iter().zip(thresholds) {
+            own.clear();
+            while let Some((_, peptide, score)) = bars.next_if(|bar| bar.0 == entry.number) {
+                bars::push(&mut own, peptide, score);
+            }
+            QueryEntry { threshold, bars: PackedBars(&own), ..entry }.write(&mut bytes);
+            bounds.push(bytes.len() as u16);
         }
-        PackedBatch { bytes: bytes.into(), bounds: self.bounds.clone() }
+        PackedBatch { bytes: bytes.into(), bounds }
     }
 
     pub fn len(&self) -> usize {
@@ -163,6 +197,24 @@ impl QuerySubset {
         self.len() == 0
     }
 
+    /// The chosen query entries' bytes for a link that knows no bars, unless they have none anyway.
+    pub(crate) fn without_bars(&self) -> Option<Bytes> {
+        let packed = self.pack();
+        let mut starts = packed.bounds[..packed.len()].iter().map(|&start| usize::from(start));
+        if starts.all(|start| packed.bytes[start + PREFIX_BYTES - 1] & HAS_BARS == 0) {
+            return None;
+        }
+        let mut bytes = Vec::with_capacity(packed.bytes.len());
+        for run in self.runs() {
+            let mut rest = &run[..];
+            while let Ok((entry, after)) = QueryEntry::split(rest) {
+                QueryEntry { bars: PackedBars::default(), ..entry }.write(&mut bytes);
+                rest = after;
+            }
+        }
+        Some(bytes.into())
+    }
+
     /// The chosen query entries' bytes, in the longest runs possible.
     pub(crate) fn runs(&self) -> impl Iterator<Item = Bytes> {
         let (packed, chosen) = match &self.0 {
@@ -179,5 +231,46 @@ impl QuerySubset {
                 Some(packed.bytes.slice(bound(first)..bound(end)))
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fullest batch. Each query is offered a bar that fills its room, and one more.
+    fn barred() -> PackedBatch {
+        let peaks = (0..50).map(|peak| (151_000 + 78_000 * peak, 255)).collect();
+        let plain = PackedBatch::new(&vec![Query { key: 1, charge: 2, peaks }; MAX_QUERY_ENTRIES]);
+        let bars = (0..=u8::MAX).flat_map(|it| [(it, &[b'K'; 73][..], 1_000_000), (it, b"R", 7)]);
+        plain.with_limits(&[999_999; MAX_QUERY_ENTRIES], bars)
+    }
+
+    #[test]
+    fn the_fullest_batch_keeps_the_bars_that_fit() {
+        let parsed = PackedBatch::parse(barred().bytes).unwrap();
+        assert_eq!(parsed.len(), MAX_QUERY_ENTRIES);
+        for (entry, number) in parsed.iter().zip(0..=u8::MAX) {
+            assert_eq!((entry.number, entry.threshold), (number, 999_999));
+            assert_eq!(Vec::from_iter(entry.bars.iter()), [(&[b'K'; 73][..], 1_000_000)]);
+        }
+    }
+
+    #[test]
+    fn bars_that_are_cut_off_or_too_long_are_malformed() {
+        let packed = barred();
+        let (mut bytes, end) = (packed.bytes.to_vec(), usize::from(packed.bounds[1]));
+        assert!(PackedBatch::parse(packed.bytes.slice(..end - 1)).is_err());
+        bytes[end - 1 - bars::MAX_BYTES] += 1;
+        assert!(PackedBatch::parse(Bytes::from(bytes).slice(..end + 1)).is_err());
+    }
+
+    #[test]
+    fn without_its_bars_a_subset_is_as_if_it_had_never_had_any() {
+        let plain = barred().with_limits(&[999_999; MAX_QUERY_ENTRIES], std::iter::empty());
+        let [plain, barred] =
+            [plain, barred()].map(|it| QuerySubset::some(Arc::new(it), [0b1011, 0, 1 << 63, 1]));
+        assert_eq!(plain.without_bars(), None);
+        assert_eq!(barred.without_bars().unwrap(), Vec::from_iter(plain.runs()).concat());
     }
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn view_of(mesh: &Mesh) -> View {
+pub fn view_of(mesh: &Mesh) -> View {
     let mut view = View::default();
     for lab in &mesh.labs {
         view.add_bins(lab.id, &lab.outline(0, Pin { retired: 0, ..lab.recorded() }).bins);
@@ -23,7 +23,19 @@ fn change_labs(mesh: &mut Mesh) {
 fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sent, Vec<Pin>) {
     let bands = (0..4).choose_multiple(&mut mesh.random, 2);
     let queries = Vec::from_iter(bands.into_iter().map(|it| lab::spectrum(&mut mesh.random, it)));
-    let (options, cut_off) = (lab::options(&mut mesh.random), mesh.now + ms(3000));
+    let search = (queries, lab::options(&mut mesh.random));
+    send_with(mesh, search, &[0, 0, 300_000, 707_107, 1_000_000], vouches, is_read)
+}
+
+/// The same for this search, with each guess drawn from `guesses`.
+pub fn send_with(
+    mesh: &mut Mesh,
+    (queries, options): (Vec<Query>, SearchOptions),
+    guesses: &[u32],
+    vouches: bool,
+    is_read: bool,
+) -> (Sent, Vec<Pin>) {
+    let cut_off = mesh.now + ms(3000);
     let route = |view: &View, is_tentative, require_lease| {
         let options = options.clone();
         let params = BatchParams { options, is_tentative, require_lease, ..Default::default() };
@@ -35,7 +47,7 @@ fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sen
     let owe =
         |lab: &Lab| Pin { retired: lab.recorded().retired * u32::from(is_read), ..lab.recorded() };
     let mut owed = Vec::from_iter(mesh.labs.iter().map(owe));
-    let guess = |_| *[0, 0, 300_000, 707_107, 1_000_000].choose(&mut mesh.random).unwrap();
+    let guess = |_| *guesses.choose(&mut mesh.random).unwrap();
     let guesses = queries.iter().map(guess).collect();
     let id = mesh.submit(Batch { guesses, ..route(&old, true, false) }, cut_off);
     for require_lease in [vouches.then_some(true), is_read.then_some(false)].into_iter().flatten() {
@@ -55,7 +67,7 @@ fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sen
 }
 
 /// Returns the missing labs.
-fn check_owed(mesh: &Mesh, (sent, owed): &(Sent, Vec<Pin>)) -> Vec<usize> {
+pub fn check_owed(mesh: &Mesh, (sent, owed): &(Sent, Vec<Pin>)) -> Vec<usize> {
     let missing = check(mesh, sent);
     for member in mesh.answers[&sent.id].1.roster.iter() {
         let lab = member.id.0 as usize;

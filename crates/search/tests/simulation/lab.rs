@@ -195,6 +195,9 @@ impl Lab {
         for entry in request.entries.pack().iter() {
             let mut hits = self.hits(&entry.query.unpack(), options, searched, target.ordinal);
             hits.retain(|hit| hit.score >= entry.threshold);
+            for (peptide, bar) in entry.bars.iter() {
+                hits.retain(|hit| hit.peptide.as_bytes() != peptide || hit.score >= bar);
+            }
             best(hits, options).iter().for_each(|hit| reply.hits.push(entry.number, hit.into()));
         }
         reply

@@ -3,6 +3,7 @@
 //! A failure names its seed; `SIMULATION_SEED=N` replays that schedule alone.
 
 mod access;
+mod bars;
 mod changing_pins;
 mod extended_pins;
 mod lab;
@@ -63,7 +64,7 @@ fn tuned_mesh(seed: u64, tuning: Tuning) -> Mesh {
     mesh
 }
 
-struct Sent {
+pub struct Sent {
     id: BatchId,
     queries: Vec<Query>,
     options: SearchOptions,

@@ -22,14 +22,17 @@ fn expected(mesh: &Mesh, answer: &Answer, query: &Query, options: &SearchOptions
 }
 
 /// Returns how many labs the answer lacks.
-fn search_and_check(mesh: &mut Mesh, mut meanwhile: impl FnMut(&mut Mesh)) -> usize {
+fn search_and_check(
+    mesh: &mut Mesh,
+    options: SearchOptions,
+    mut meanwhile: impl FnMut(&mut Mesh),
+) -> usize {
     let mut view = View::default();
     for lab in &mesh.labs {
         view.add_bins(lab.id, &lab.outline(0, lab.recorded()).bins);
         view.set_member(lab.member(lab.deposits, &[]));
     }
-    let queries = Vec::from_iter((0..3).map(|band| lab::spectrum(&mut mesh.random, band)));
-    let options = lab::options(&mut mesh.random);
+    let queries = Vec::from_iter((0..12).map(|turn| lab::spectrum(&mut mesh.random, turn % 3)));
     let params = BatchParams { options: options.clone(), ..BatchParams::default() };
     let batch = view.route(params, PackedBatch::new(&queries), &Selection::default());
     let id = mesh.submit(Batch { is_nameless: Some(is_nameless), ..batch }, mesh.now + ms(5000));
@@ -49,15 +52,33 @@ fn search_and_check(mesh: &mut Mesh, mut meanwhile: impl FnMut(&mut Mesh)) -> us
 fn no_nameless_hit_hides_a_hit_of_another_lab() {
     for_each_seed(950_000..951_000, |mut mesh| {
         for _ in 0..3 {
-            assert_eq!(search_and_check(&mut mesh, |_| {}), 0);
+            let options = lab::options(&mut mesh.random);
+            assert_eq!(search_and_check(&mut mesh, options, |_| {}), 0);
         }
+    });
+}
+
+/// Only the last lab has nameless hits, so the wave gives bars. It is the largest, so its hits count.
+#[test]
+fn no_bar_lets_a_lab_go_beyond_its_own_top_k() {
+    for_each_seed(952_000..953_000, |mut mesh| {
+        let last = mesh.labs.len() - 1;
+        (0..2 * last).for_each(|turn| mesh.deposit(turn % last));
+        (0..40).for_each(|_| mesh.deposit(last));
+        for stored in mesh.labs[..last].iter_mut().flat_map(|lab| &mut lab.spectra) {
+            stored.peptide.extend(is_nameless(stored.peptide.as_bytes()).then_some('L'));
+        }
+        mesh.run_for(ms(2000));
+        let options = SearchOptions { k: 3, ..SearchOptions::default() };
+        assert_eq!(search_and_check(&mut mesh, options, |_| {}), 0);
     });
 }
 
 #[test]
 fn that_holds_over_the_covered_labs_when_nodes_fail() {
     for_each_seed(951_000..952_000, |mut mesh| {
-        search_and_check(&mut mesh, |mesh| {
+        let options = lab::options(&mut mesh.random);
+        search_and_check(&mut mesh, options, |mesh| {
             for node in (1..mesh.nodes.len()).step_by(5) {
                 pass_time(mesh);
                 strike(mesh, node);

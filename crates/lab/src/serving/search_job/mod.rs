@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use context::ContextTable;
-use index::{IndexQuery, Scope, Searcher, Snapshot};
+use index::{Bar, IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
 use search::{
     Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, Work, relative_cost,
@@ -229,17 +229,19 @@ impl SearchJob {
         let (mut owners, mut entries) =
             (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
         let mut last_expiry = started;
-        for &JobQuery { owner, entry } in &self.queries()[part.clone()] {
+        let queries = &self.queries()[part.clone()];
+        let bars = queries.iter().flat_map(|it| it.entry.bars.iter());
+        let all_bars = Vec::from_iter(bars.map(|(peptide, score)| Bar { peptide, score }));
+        let mut later_bars = &all_bars[..];
+        for &JobQuery { owner, entry } in queries {
+            let bars;
+            (bars, later_bars) = later_bars.split_at(entry.bars.iter().count());
             let expiry = self.expiries[owner as usize];
             if started < expiry {
                 let request = &self.requests[owner as usize];
                 last_expiry = last_expiry.max(expiry);
                 owners.push((owner, request.targets[0].ordinal, entry.number));
-                entries.push(IndexQuery {
-                    query: entry.query,
-                    threshold: entry.threshold,
-                    bars: &[],
-                });
+                entries.push(IndexQuery { query: entry.query, threshold: entry.threshold, bars });
             }
         }
 

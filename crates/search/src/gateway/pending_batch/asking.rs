@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::{MOST_TRIES, Outbox, PendingBatch, is_hopeless};
 use crate::gateway::findings::{Round, Verdict};
-use crate::gateway::thresholds::{Occasion, choose};
+use crate::gateway::thresholds::{Limits, Occasion, choose};
 use crate::gateway::wave::FirstWave;
-use crate::{BatchParams, QuerySubset, Request};
+use crate::{BatchParams, Hits, QuerySubset, Request};
 
 /// A repair with less time than this is as urgent as a first wave.
 const SHORT_OF_TIME: Duration = Duration::from_millis(600);
@@ -20,11 +20,12 @@ struct Asking {
     is_exact: bool,
     is_repair: bool,
     is_first_wave: bool,
+    is_public: bool,
 }
 
 impl Asking {
     fn new(labs: Vec<u16>, is_exact: bool) -> Asking {
-        Asking { labs, is_exact, is_repair: false, is_first_wave: false }
+        Asking { labs, is_exact, is_repair: false, is_first_wave: false, is_public: false }
     }
 }
 
@@ -41,8 +42,9 @@ impl PendingBatch {
             return;
         }
         let params = &self.batch.params;
+        let public = &self.findings.public_hits(&self.labs);
         let best = (!self.findings.rounds.is_empty()).then(|| self.findings.best(&params.options));
-        let thresholds = choose(Occasion::Search { guesses: &self.guesses, best }, params);
+        let limits = choose(Occasion::Search { guesses: &self.guesses, best, public }, params);
         let is_read = self.batch.params.is_read();
         for (is_first_wave, is_exact) in
             [(true, true), (true, false), (false, true), (false, false)]
@@ -54,7 +56,7 @@ impl PendingBatch {
                         == self.first_wave.as_ref().or(ended).is_some_and(|it| it.is_urgent(*lab))
             };
             let asking = Asking::new(due.extract_if(.., is_of_kind).collect(), is_exact);
-            self.ask(Asking { is_first_wave, ..asking }, &thresholds, outbox);
+            self.ask(Asking { is_first_wave, ..asking }, &limits, outbox);
         }
     }
 
@@ -80,23 +82,29 @@ impl PendingBatch {
         }
         self.repaired_labs += if is_too_high { exact.len() + vouching.len() } else { 0 };
         let sound = &self.findings.sound_hits(verdict, &self.labs);
-        let thresholds = choose(Occasion::Repair { sound }, &self.batch.params);
+        let limits = choose(Occasion::Repair { sound }, &self.batch.params);
         let is_first_wave = is_too_high && self.cut_off < outbox.now + SHORT_OF_TIME;
         for asking in [Asking::new(exact, true), Asking::new(vouching, false)] {
-            self.ask(Asking { is_repair: true, is_first_wave, ..asking }, &thresholds, outbox);
+            self.ask(Asking { is_repair: true, is_first_wave, ..asking }, &limits, outbox);
         }
     }
 
-    fn ask(&mut self, mut asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
+    /// A lab with nameless hits is asked alone, and those that give bars are asked apart from the rest.
+    fn ask(&mut self, mut asking: Asking, limits: &Limits, outbox: &mut Outbox) {
         let apart = asking.labs.extract_if(.., |lab| self.nameless.apart.contains(lab));
         for lab in Vec::from_iter(apart) {
-            self.ask_together(Asking { labs: vec![lab], ..asking }, thresholds, outbox);
+            let limits = Limits { thresholds: limits.thresholds.clone(), bars: Hits::default() };
+            self.ask_together(Asking { labs: vec![lab], ..asking }, &limits, outbox);
         }
-        self.ask_together(asking, thresholds, outbox);
+        let gives_bars =
+            |lab: &mut u16| !asking.is_repair && self.labs_for_bars.binary_search(lab).is_ok();
+        let labs = asking.labs.extract_if(.., gives_bars).collect();
+        self.ask_together(Asking { labs, is_public: true, ..asking }, limits, outbox);
+        self.ask_together(asking, limits, outbox);
     }
 
-    fn ask_together(&mut self, asking: Asking, thresholds: &[u32], outbox: &mut Outbox) {
-        let Asking { labs, is_exact, is_repair, is_first_wave } = asking;
+    fn ask_together(&mut self, asking: Asking, limits: &Limits, outbox: &mut Outbox) {
+        let Asking { labs, is_exact, is_repair, is_first_wave, is_public } = asking;
         if labs.is_empty() {
             return;
         }
@@ -120,16 +128,20 @@ impl PendingBatch {
             is_tentative: params.is_tentative,
             requires_lease: params.require_lease,
             is_repair,
-            thresholds: thresholds.into(),
+            limits: limits.clone(),
+            is_public,
             is_heard: vec![false; self.labs.len()],
         });
+        let bars = limits.bars.iter().map(|(number, hit)| (number, hit.peptide, hit.score));
         let request = Request {
             id: self.id,
             budget_ms: self.cut_off.saturating_duration_since(outbox.now).as_millis() as u32,
             is_first_wave,
             params: Arc::new(params),
             targets: targets.into(),
-            entries: QuerySubset::all(Arc::new(self.batch.packed.with_thresholds(thresholds))),
+            entries: QuerySubset::all(Arc::new(
+                self.batch.packed.with_limits(&limits.thresholds, bars),
+            )),
             word: Default::default(),
         };
         outbox.requests.push((*outbox.last_id, request));

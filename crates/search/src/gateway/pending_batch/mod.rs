@@ -73,6 +73,8 @@ pub(super) struct PendingBatch {
     labs: Standings,
     findings: Findings,
     pub nameless: Nameless,
+    /// In order: the labs of the first wave whose hits may become bars.
+    pub labs_for_bars: Vec<u16>,
     labs_ahead: Vec<(Member, Named)>,
     /// Some lab may be due.
     has_due: bool,
@@ -110,6 +112,7 @@ impl PendingBatch {
             labs: Standings::new(&batch),
             findings: Findings::default(),
             nameless: Nameless::default(),
+            labs_for_bars: Vec::new(),
             labs_ahead: Vec::new(),
             has_due: true,
             has_news: true,
@@ -162,8 +165,9 @@ impl PendingBatch {
         let writing = TIME_PER_FORM_BYTE * form_bytes(&reply.counts) as u32;
         self.cut_off -= writing.min(self.cut_off - self.earliest_cut_off);
         self.is_plain &= reply.named.is_empty();
+        let had_bars = !self.findings.rounds[round].limits.bars.is_empty();
         if let Some(test) = self.batch.is_nameless
-            && !self.nameless.sift(&mut reply, test, &self.batch.params.options)
+            && !self.nameless.sift(&mut reply, test, had_bars, &self.batch.params.options)
         {
             // Nothing settles its labs now, so a repair asks them again.
             covers.clear();

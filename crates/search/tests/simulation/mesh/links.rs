@@ -15,6 +15,8 @@ pub struct Link {
     pub parent_id: Option<ParentId>,
     /// The child's end, if that is a lab's node.
     pub leaf_link: Option<LeafLink>,
+    /// It is of level 16, whose nodes would take a query with bars for one with a huge threshold.
+    pub is_old: bool,
     pub encoder: wire::DownEncoder,
     pub decoder: wire::DownDecoder,
     pub latency: Duration,

@@ -75,6 +75,12 @@ pub struct Mesh {
     pub labs_without_peers: Vec<usize>,
     /// All nodes hear of each record at once, and keep retired deposits for older pins.
     pub labs_keep_up: bool,
+    /// The share of new links that are of level 16.
+    pub old_links: f64,
+    /// The peptide of each bar that has reached a lab.
+    pub bars_seen: Vec<Vec<u8>>,
+    /// How often a lab has been asked for a batch again.
+    pub repeats: usize,
     links: Vec<Link>,
     events: BTreeMap<(Instant, u64), (NodeId, Event)>,
     sequence: u64,
@@ -86,6 +92,10 @@ pub fn ms(milliseconds: u64) -> Duration {
 
 fn is_ahead((_, outcome): &&(u16, Outcome)) -> bool {
     matches!(outcome, Outcome::Missing(Reason::Ahead))
+}
+
+fn bars_of(request: &Request) -> impl Iterator<Item = &[u8]> {
+    request.entries.pack().iter().flat_map(|entry| entry.bars.iter()).map(|(peptide, _)| peptide)
 }
 
 impl Mesh {
@@ -103,6 +113,9 @@ impl Mesh {
             entries_seen,
             labs_ahead: 0,
             labs_keep_up: false,
+            old_links: 0.0,
+            bars_seen: Vec::new(),
+            repeats: 0,
             labs_without_peers: Vec::new(),
             links,
             events,
@@ -172,13 +185,15 @@ impl Mesh {
         let is_far = parent == GATEWAY && self.random.random_bool(0.5);
         let latency = ms(self.random.random_range(2..if is_far { 125 } else { 20 }));
         let busy_until = [now; 2];
+        let is_old = self.old_links > 0.0 && self.random.random_bool(self.old_links);
         self.links.push(Link {
             parent,
             child,
             child_id,
             parent_id,
             leaf_link,
-            encoder: Default::default(),
+            is_old,
+            encoder: wire::DownEncoder::of_version(if is_old { 16 } else { 17 }),
             decoder: Default::default(),
             latency,
             busy_until,
@@ -266,6 +281,8 @@ impl Mesh {
             }
             Event::Frame { link, upward: false, frame } => {
                 let messages = self.links[link].decoder.decode(&frame).unwrap();
+                let has_bars = |message: &Down| matches!(message, Down::Request(it) if bars_of(it).next().is_some());
+                assert!(!self.links[link].is_old || !messages.iter().any(has_bars));
                 let Some(parent) = self.links[link].parent_id else {
                     return self.answer_as_lab(node, link, messages);
                 };
@@ -314,6 +331,8 @@ impl Mesh {
         }
         for request in searches.iter().flatten() {
             *self.entries_seen.entry(lab).or_default() += request.entries.len();
+            self.bars_seen.extend(bars_of(request).map(Vec::from));
+            self.repeats += usize::from(request.params.is_repeat);
             let retired = if self.labs_keep_up { request.targets[0].pin } else { held }.retired;
             let mut reply = self.labs[lab].answer(request, Pin { retired, ..held });
             if is_hostile {

@@ -130,6 +130,30 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
 }
 
 #[test]
+fn each_query_leaves_out_what_is_below_its_own_bars_and_keeps_a_tie() {
+    let (context, replies) = lab(Index::in_memory());
+    let search = |request: Request| {
+        let job = job(&context, [request]);
+        search_plainly(&mut Searcher::default(), &job, 0..job.entry_count());
+        replies.recv().unwrap().remove(0).hits
+    };
+    let (plain, all) = (request(1), search(request(1)));
+    let mut best = Vec::from_iter(all.iter());
+    best.sort_by_key(|&(number, hit)| (number, std::cmp::Reverse(hit.score)));
+    best.dedup_by_key(|&mut (number, _)| number);
+    // An odd query's bar is just above its best hit, and an even one's ties with it.
+    let bars =
+        best.iter().map(|&(number, it)| (number, it.peptide, it.score + u32::from(number % 2)));
+    let barred = plain.entries.pack().with_limits(&[0; 200], bars);
+    let left = search(Request { entries: QuerySubset::all(Arc::new(barred)), ..plain });
+    assert!(best.len() > 20);
+    for (number, hit) in best {
+        let is_left = left.iter().any(|(of, it)| (of, it.peptide) == (number, hit.peptide));
+        assert_eq!(is_left, number % 2 == 0, "query {number}");
+    }
+}
+
+#[test]
 fn a_part_that_passes_its_time_limit_is_as_if_not_begun() {
     let (context, replies) = lab(Index::in_memory());
     let (job, mut searcher) = (job(&context, [request(1)]), Searcher::default());
