@@ -27,6 +27,8 @@ struct Mesh {
     /// What the first request to the near region takes on top.
     wave_late_ms: u64,
     spectra: usize,
+    /// This lab is overloaded.
+    sheds: Option<u16>,
 }
 
 /// What one batch was like.
@@ -86,6 +88,7 @@ impl Mesh {
             queue_ms: 0,
             wave_late_ms: 0,
             spectra: 50,
+            sheds: None,
         }
     }
 
@@ -123,7 +126,7 @@ impl Mesh {
                 let best = answer.hits.iter().filter(|(_, hit)| hit.score == self.scores[1]);
                 assert_eq!(
                     (best.count(), answer.missing.len()),
-                    (10 * self.spectra, selection.exclude_labs.len())
+                    (10 * self.spectra, selection.exclude_labs.len() + self.sheds.iter().len())
                 );
                 let guess = asked.values().min().unwrap().1;
                 return Seen { asked, guess, was_repaired, took_ms };
@@ -146,6 +149,9 @@ impl Mesh {
 
     fn reply_to(&self, request: &Request) -> Reply {
         let (mut reply, lab) = (Reply::covering(request), request.targets[0].ordinal);
+        for (_, outcome) in reply.outcomes.iter_mut().filter(|it| Some(it.0) == self.sheds) {
+            *outcome = Outcome::Missing(Reason::Overloaded);
+        }
         let score = self.scores[usize::from(lab % REGIONS > 0)];
         for entry in request.entries.pack().iter().filter(|entry| entry.threshold <= score) {
             for index in 0..10 {
@@ -188,8 +194,11 @@ fn mesh_whose_wave_gives_much_more() -> Mesh {
 #[test]
 fn among_idle_labs_no_batch_takes_longer_than_its_farthest_lab() {
     let mut mesh = Mesh::new([200_000, 300_000]);
+    // The gateway itself must first have seen that the labs are idle.
+    assert_eq!(mesh.search("bo", &Selection::default()).took_ms, 440);
+    (0..20).for_each(|_| drop(mesh.search("bo", &Selection::default())));
     let seen = Vec::from_iter((0..200).map(|_| mesh.search("ada", &Selection::default())));
-    assert_eq!(seen[0].far_regions(), [(100, 200_000), (80, 1), (0, 0)]);
+    assert_eq!(seen[0].far_regions(), [(100, 200_000), (0, 0), (0, 0)]);
     assert!(seen[100..].iter().all(|it| it.guess > 100_000));
     assert!(seen.iter().all(|it| it.took_ms == 340 && !it.was_repaired));
 }
@@ -222,6 +231,19 @@ fn busy_labs_all_wait_for_the_wave_with_or_without_guesses() {
             assert!(!seen.was_repaired);
         }
     }
+}
+
+#[test]
+fn a_far_lab_that_has_shed_a_batch_waits_for_the_wave_and_its_neighbours_do_not() {
+    let mut mesh = Mesh::new([200_000, 300_000]);
+    (0..20).for_each(|_| drop(mesh.search("bo", &Selection::default())));
+    mesh.sheds = Some(7);
+    mesh.search("bo", &Selection::default());
+    mesh.sheds = None;
+    let seen = mesh.search("ada", &Selection::default());
+    assert_eq!([seen.asked[&7], seen.asked[&11]], [(100, 200_000), (0, 0)]);
+    (0..80).for_each(|_| drop(mesh.search("bo", &Selection::default())));
+    assert_eq!(mesh.search("cy", &Selection::default()).asked[&7], (0, 0));
 }
 
 #[test]
