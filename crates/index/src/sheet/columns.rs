@@ -16,7 +16,8 @@ pub(super) struct NewColumn {
     pub position: u32,
     /// The highest among its peaks.
     pub share: u32,
-    lanes: u16,
+    /// The set of those that have a peak.
+    pub lanes: u16,
     /// A lane without a peak has 0.
     pub weights: [u8; LANES],
     /// How far each peak lies above the lowest position that the column can hold.

@@ -91,6 +91,7 @@ impl Encoder {
         for (peptide, mut replicates) in peptides {
             let sizes = grouping::arrange(&mut replicates);
             let mut rest = &replicates[..];
+            self.writer.start_peptide(replicates.len());
             for (nth, size) in sizes.into_iter().enumerate() {
                 let members = rest.split_off(..size).expect("the sizes add up");
                 self.writer.push(self.last_pushed.0, peptide, members, nth == 0, out);

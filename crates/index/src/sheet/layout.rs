@@ -1,7 +1,7 @@
 //! A sheet's layout, and the way to read it in place.
 //!
 //! ```text
-//! unit | bases | key limits | first groups | heads | dense rows | directory | postings | records
+//! unit | bases | key limits | first groups | families | heads | dense rows | directory | postings | records
 //! ```
 //! The sheet and each of its sections start on a cache line.
 //!
@@ -15,6 +15,7 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 
 use super::axis::{LISTS, LONG_LISTS};
 use super::dense::{DENSE_IONS, DenseRow};
+use super::family::Family;
 use super::record::Record;
 use super::{Damaged, GroupHeader, GroupLabel};
 
@@ -67,7 +68,8 @@ pub(crate) struct SheetEntry {
     pub charge: u8,
     pub dense_ion_count: u8,
     /// The long lists have a row of the directory for every `FINE_ROW << row_shift` groups.
-    pub(super) row_shift: u32,
+    pub(super) row_shift: u16,
+    pub(super) families: u16,
     /// A bit for each list that has a dense ion, modulo 1,024.
     pub dense_lists: [u64; 16],
     /// Their positions, the commonest first.
@@ -78,6 +80,7 @@ pub(crate) struct SheetEntry {
 #[derive(Clone, Copy)]
 pub(super) struct Sections {
     pub first_groups: u32,
+    pub families: u32,
     pub heads: u32,
     pub dense_rows: u32,
     pub directory: u32,
@@ -95,7 +98,8 @@ impl SheetEntry {
         };
         Sections {
             first_groups: after(groups.div_ceil(CHUNK) * size_of::<KeyLimits>()),
-            heads: after(tiles * size_of::<u64>()),
+            families: after(tiles * size_of::<u64>()),
+            heads: after(usize::from(self.families) * size_of::<Family>()),
             dense_rows: after(groups * size_of::<GroupHeader>()),
             directory: after(tiles * size_of::<[DenseRow; DENSE_IONS]>()),
             lines: after(self.directory_entries() * size_of::<u16>()),
@@ -204,6 +208,11 @@ impl<'a> Sheet<'a> {
     #[inline(always)]
     pub fn first_groups(self) -> &'a [u64] {
         self.section(self.shape.sections.first_groups, self.entry().tiles())
+    }
+
+    #[inline(always)]
+    pub fn families(self) -> &'a [Family] {
+        self.section(self.shape.sections.families, self.entry().families.into())
     }
 
     #[inline(always)]

@@ -17,6 +17,10 @@ pub(super) struct ListWriter {
     totals: [u32; BASES],
 }
 
+/// A list, and a place in it.
+#[derive(Clone, Copy)]
+pub(super) struct PostingPlace(usize, usize);
+
 impl Default for ListWriter {
     fn default() -> ListWriter {
         ListWriter { lists: vec![Vec::new(); LISTS as usize], lengths: Vec::new(), totals: [0; _] }
@@ -39,10 +43,15 @@ impl ListWriter {
     }
 
     #[inline]
-    pub fn add(&mut self, position: u32, posting: Posting) {
+    pub fn add(&mut self, position: u32, posting: Posting) -> PostingPlace {
         let list = list_of(position) as usize;
         self.lists[list].push(posting.0);
         self.totals[list / LISTS_PER_BASE] += 1;
+        PostingPlace(list, self.lists[list].len() - 1)
+    }
+
+    pub fn mark_core(&mut self, PostingPlace(list, place): PostingPlace) {
+        self.lists[list][place] |= Posting::IS_CORE;
     }
 
     pub fn end_group(&mut self, group: usize) {

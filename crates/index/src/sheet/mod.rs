@@ -12,7 +12,7 @@
 //! m/z [axis]. A list is sorted by group, and a directory cuts it to any range of groups.
 //!
 //! The lanes of a group share most of their peaks, so one sum over rows and postings bounds the
-//! scores of the whole group.
+//! scores of the whole group. A peptide with many groups is a [family], which has a second, tighter bound.
 //!
 //! Nothing here trusts a sheet's bytes. Damaged peaks can give a wrong score but no panic, and
 //! what a hit says about its spectrum has a checksum of its own: see [`GroupLabel`].
@@ -22,6 +22,8 @@ mod columns;
 mod decode;
 pub(crate) mod dense;
 mod encoder;
+pub(crate) mod family;
+pub(crate) mod family_writer;
 mod grouping;
 mod label;
 mod layout;

@@ -1,9 +1,9 @@
 //! A posting says that a group has peaks at one position.
 //!
 //! ```text
-//! bits:      9          12                   1   10
-//! a single:  position | value: 8 | lane: 4   | 0 | slot
-//! a column:  position | level: 5 | number: 7 | 1 | slot
+//! bits:      9          12                             1   10
+//! a single:  position | value: 8 | lane: 4             | 0 | slot
+//! a column:  position | level: 5 | number: 6 | core: 1 | 1 | slot
 //! ```
 //! A weak peak that few lanes have is a *single*. Its value is its share, from which its weight can
 //! be worked out. Other peaks form a column of the group's [record](super::record), and the level
@@ -23,12 +23,14 @@ pub(crate) struct Posting(pub u32);
 impl Posting {
     pub const POSITION_SHIFT: u32 = 23;
     pub const VALUE_SHIFT: u32 = 15;
-    /// That of a single's lane, and of a column's number.
-    pub const NUMBER_SHIFT: u32 = 11;
+    pub const LANE_SHIFT: u32 = 11;
+    pub const NUMBER_SHIFT: u32 = 12;
+    /// The column is in the core of its group's [family](super::family) too.
+    pub const IS_CORE: u32 = 1 << Posting::LANE_SHIFT;
     pub const IS_COLUMN: u32 = SLOTS as u32;
     pub const SLOT: u32 = SLOTS as u32 - 1;
     /// The most columns of one group that postings can name.
-    pub const COLUMNS: usize = 128;
+    pub const COLUMNS: usize = 64;
 
     pub(super) fn single(position: u32, group: usize, lane: usize, value: u8) -> Posting {
         Posting::new(position, group, u32::from(value) * LANES as u32 + lane as u32, 0)
@@ -37,11 +39,11 @@ impl Posting {
     /// `share` is the highest among the column's peaks.
     pub(super) fn column(position: u32, group: usize, number: usize, share: u32) -> Posting {
         let content = level_of(share) * Posting::COLUMNS as u32 + number as u32;
-        Posting::new(position, group, content, Posting::IS_COLUMN)
+        Posting::new(position, group, 2 * content, Posting::IS_COLUMN)
     }
 
     fn new(position: u32, group: usize, content: u32, kind: u32) -> Posting {
-        let low_bits = content << Posting::NUMBER_SHIFT | kind | (group % SLOTS) as u32;
+        let low_bits = content << Posting::LANE_SHIFT | kind | (group % SLOTS) as u32;
         Posting(position << Posting::POSITION_SHIFT | low_bits)
     }
 
@@ -68,7 +70,7 @@ impl Posting {
 
     #[inline(always)]
     pub fn lane(self) -> usize {
-        (self.0 >> Posting::NUMBER_SHIFT) as usize % LANES
+        (self.0 >> Posting::LANE_SHIFT) as usize % LANES
     }
 
     /// A column's place among those of its group that have postings.

@@ -27,7 +27,8 @@ const MIDDLE_BYTES: usize = 3;
 /// The front ends with the scales, and the dense columns end so far into it.
 const DENSE_BYTES: usize = (DENSE_IONS + 1) * LANES;
 const FRONT_BYTES: usize = DENSE_BYTES + MIDDLE_BYTES + 2 * LANES;
-pub(super) const MAX_READ: usize = Posting::COLUMNS * LANES;
+pub(super) const MAX_READ: usize = FRONT_BYTES;
+const POSTED_BYTES: usize = Posting::COLUMNS * LANES;
 const LANE_OFFSET_BYTES: usize = 128;
 /// A scale of 2^16 stands for this length. The heaviest peak alone makes a spectrum as long.
 pub(crate) const SHORTEST: u32 = 255;
@@ -150,7 +151,7 @@ impl<'a> Record<'a> {
     /// Gives the column that a posting names.
     #[inline(always)]
     pub fn columns(&self) -> impl Fn(Posting) -> Column<'a> + use<'a> {
-        let all = self.sheet.read::<MAX_READ>(self.head.columns() as usize);
+        let all = self.sheet.read::<POSTED_BYTES>(self.head.columns() as usize);
         let (lanes, dense) = (self.head.lanes(), self.head.dense_ions.count_ones() as u8);
         #[inline(always)]
         move |posting| Column {

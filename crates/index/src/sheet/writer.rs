@@ -6,9 +6,11 @@ use spectra::MAX_PEAKS;
 use super::axis::list_of;
 use super::columns::GroupPeaks;
 use super::dense::{DENSE_IONS, DenseIons, DenseRow};
+use super::family::Family;
+use super::family_writer::{FEWEST_REPLICATES, FamilyWriter};
 use super::label::{self, Member};
 use super::layout::{ALIGNMENT, KEY_LIMITS, MAX_GROUPS, PADDING, SheetEntry, UNIT};
-use super::list_writer::ListWriter;
+use super::list_writer::{ListWriter, PostingPlace};
 use super::posting::Posting;
 use super::{CHUNK, GroupHeader, KeyLimits, LANES, TILE, record};
 
@@ -28,6 +30,12 @@ pub(super) struct SheetWriter {
     /// The first group of the last peptide.
     first_group: usize,
     peaks: GroupPeaks,
+    /// Those of the last group's columns.
+    postings: Vec<PostingPlace>,
+    families: Vec<Family>,
+    /// It is told of the last peptide's groups if that `has_many` replicates.
+    family: FamilyWriter,
+    has_many: bool,
 }
 
 struct Group {
@@ -41,6 +49,15 @@ struct Group {
 }
 
 impl SheetWriter {
+    pub fn start_peptide(&mut self, replicates: usize) {
+        self.end_family();
+        self.has_many = replicates >= *FEWEST_REPLICATES;
+    }
+
+    fn end_family(&mut self) {
+        self.families.extend(self.family.finish(&mut self.lists, &mut self.records));
+    }
+
     /// Adds a group, which `is_first` among its peptide's or not.
     pub fn push(
         &mut self,
@@ -68,6 +85,9 @@ impl SheetWriter {
             self.first_group = group;
         }
         let dense_ions = self.index_peaks(group);
+        if self.has_many {
+            self.family.add((group, peptide, members), &self.peaks, &self.postings);
+        }
         let columns = record::write(&self.peaks, members, self.first_group, &mut self.records);
         label::write(group, peptide, members, &mut self.records);
         let keys = members.iter().map(|member| member.key);
@@ -88,9 +108,10 @@ impl SheetWriter {
 
     /// Enters a group in the rows and the lists, and returns the set of its dense ions.
     fn index_peaks(&mut self, group: usize) -> u64 {
+        self.postings.clear();
         for (number, column) in self.peaks.columns.iter().enumerate() {
             let posting = Posting::column(column.position, group, number, column.share);
-            self.lists.add(column.position, posting);
+            self.postings.push(self.lists.add(column.position, posting));
         }
         for &(position, lane, value) in &self.peaks.singles {
             self.lists.add(position, Posting::single(position, group, lane.into(), value));
@@ -110,6 +131,7 @@ impl SheetWriter {
         if self.groups.is_empty() {
             return;
         }
+        self.end_family();
         let (mut entry, start) = (self.entry(), out.len());
         let sections = entry.sections();
         let head = |group: &Group| {
@@ -130,6 +152,8 @@ impl SheetWriter {
         append_at(KEY_LIMITS, cast_slice(&self.key_limits()));
         let first_groups: Vec<u64> = self.groups.chunks(TILE).map(first_groups).collect();
         append_at(sections.first_groups, cast_slice(&first_groups));
+        self.families.iter_mut().for_each(|family| family.core += sections.records);
+        append_at(sections.families, cast_slice(&self.families));
         append_at(sections.heads, cast_slice(&self.groups.iter().map(head).collect::<Vec<_>>()));
         append_at(sections.dense_rows, cast_slice(&self.rows));
         append_at(sections.directory, cast_slice(&directory));
@@ -144,6 +168,7 @@ impl SheetWriter {
         self.written_bytes += bytes as u64;
         self.groups.clear();
         self.rows.clear();
+        self.families.clear();
     }
 
     /// All but its length.
@@ -160,7 +185,8 @@ impl SheetWriter {
             charge: self.charge,
             dense_ion_count: dense_ions.len() as u8,
             // A row takes 2 KB, which is too much for 32 small groups.
-            row_shift: u32::from(spectra < 4 * self.groups.len()),
+            row_shift: u16::from(spectra < 4 * self.groups.len()),
+            families: self.families.len() as u16,
             ..SheetEntry::zeroed()
         };
         entry.dense_ions[..dense_ions.len()].copy_from_slice(dense_ions);

@@ -14,15 +14,16 @@ use super::query_runs::QueryRuns;
 use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{VECTOR, Vector, Vectors, Words, both_halves};
 use crate::prefetch;
-use crate::sheet::dense::{DENSE_IONS, SHARES_PER_BYTE};
+use crate::sheet::dense::{DENSE_IONS, DenseRow, SHARES_PER_BYTE};
+use crate::sheet::family::NIBBLES;
 use crate::sheet::posting::{Posting, SLOTS};
-use crate::sheet::{Damaged, TILE, WHOLE_SHARE};
+use crate::sheet::{Damaged, TILE, WHOLE_SHARE, ones};
 
 /// A group's bound is a sum of factors times shares, without so many low bits. No sum then passes 16
-/// bits: the shares of a class's singles, or of 128 columns, add up to less than 52 wholes.
-const DROPPED_BITS: u32 = 13;
+/// bits: the shares of a class's singles, or of 64 columns, add up to less than 52 wholes.
+pub(super) const DROPPED_BITS: u32 = 13;
 /// Lanes whose numbers are equal modulo this share a sum. Eight rule out hardly more groups.
-const CLASSES: usize = 4;
+const CLASSES: usize = NIBBLES;
 const TILE_VECTORS: usize = TILE / (2 * VECTOR);
 /// The vectors by which a line is asked for again before it is read.
 const AHEAD: usize = 16;
@@ -39,6 +40,11 @@ impl GroupBounds {
         (u32::from(lane_bound) * WHOLE_SHARE).div_ceil(1 << DROPPED_BITS) as u16
     }
 
+    #[inline(always)]
+    pub fn of(&mut self, group: usize) -> &mut u16 {
+        &mut bytemuck::must_cast_mut::<_, [u16; SLOTS]>(self)[group % SLOTS]
+    }
+
     /// Those of a tile's groups whose bound is at least `least`.
     #[inline(always)]
     pub fn reaching(&self, vectors: impl Vectors, tile: usize, least: u16) -> u64 {
@@ -48,12 +54,20 @@ impl GroupBounds {
     }
 }
 
+/// The part of a group's bound that its family's core has no share in.
+#[derive(Clone, Copy)]
+pub(super) struct Rest {
+    pub singles: [u16; CLASSES],
+    /// For all lanes.
+    pub shared: u16,
+}
+
 /// Memory for one range at a time.
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct Sums {
     /// The low bits of a posting are its place: the classes have the even rows, and the columns the
-    /// second. The rest is never touched, but with so many any 16 bits are a place.
+    /// second, or the fourth if they are in a core. The rest is never touched, but with so many any 16 bits are a place.
     ///
     /// A sum is the high half of a word to which whole terms are added, for some processors store a half
     /// slowly. What their places carry into it only raises a bound.
@@ -145,7 +159,7 @@ impl Sums {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         for tile in range.tiles() {
-            for row in [0, 1, 2, 4, 6] {
+            for row in [0, 1, 2, 3, 4, 6] {
                 self.sums[row][tile % TILES] = Zeroable::zeroed();
             }
         }
@@ -166,6 +180,14 @@ impl Sums {
         add_terms(&terms[0], sums);
     }
 
+    /// It lacks the dense rows.
+    #[inline(always)]
+    pub fn rest_of(&self, group: usize) -> Rest {
+        let sums: &[[u32; SLOTS]; (1 << 16) / SLOTS] = bytemuck::must_cast_ref(&self.sums);
+        let sum_of = |row: usize| (sums[row][group % SLOTS] >> 16) as u16;
+        Rest { singles: std::array::from_fn(|class| sum_of(2 * class)), shared: sum_of(1) }
+    }
+
     /// Makes the bounds from the dense rows and the sums.
     #[inline(always)]
     pub fn collect(
@@ -175,8 +197,6 @@ impl Sums {
         bounds: &mut GroupBounds,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        // A product with a row lacks 8 bits, and its share 2 more.
-        const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
         let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front::<4>());
         let mut factors = [0; DENSE_IONS];
         for (factor, &ion) in factors.iter_mut().zip(ions) {
@@ -184,29 +204,63 @@ impl Sums {
         }
         for (rows, tile) in range.sheet.dense_rows()[range.tiles()].iter().zip(range.tiles()) {
             queue.ask();
-            // They start with all that rounding down can lose.
-            let start = vectors.splat(both_halves(ions.len() as u16 + ROW_UNITS - 1));
-            let [mut high, mut low] = [start; TILE_VECTORS];
-            for (&ion, &factor) in ions.iter().zip(&factors) {
-                let row = vectors.load(bytemuck::must_cast_ref(&rows[ion as usize % DENSE_IONS]));
-                high = high.add_halves(row.scale_halves(factor));
-                low = low.add_halves(row.raise_halves().scale_halves(factor));
-            }
-            for (part, total) in [high, low].into_iter().enumerate() {
+            let dense = add_rows(
+                vectors,
+                rows,
+                ions.iter().map(|&ion| ion as usize).zip(factors.iter().copied()),
+                ions.len(),
+            );
+            for (part, dense) in dense.into_iter().enumerate() {
                 let mut posted = [vectors.splat(0); 2];
                 for (half, posted) in posted.iter_mut().enumerate() {
                     let sums_of = |row: usize| &self.sums[row][tile % TILES][part][half];
                     for class in 0..CLASSES {
                         *posted = posted.max(vectors.load(sums_of(2 * class)));
                     }
-                    *posted = posted.add_halves(vectors.load(sums_of(1)));
+                    *posted = posted
+                        .add_halves(vectors.load(sums_of(1)))
+                        .add_halves(vectors.load(sums_of(3)));
                 }
-                let dense = total.scale_halves(both_halves(u16::MAX / ROW_UNITS + 1));
                 bounds.0[tile % TILES][part] =
                     dense.add_halves(posted[0].high_halves(posted[1])).words();
             }
         }
     }
+}
+
+/// What a set of dense ions adds to the bounds of a tile's groups.
+#[inline(always)]
+pub(super) fn dense_sums(
+    vectors: impl Vectors,
+    (range, plan): (&SheetRange<'_>, &Plan),
+    tile: usize,
+    ions: u64,
+) -> [u16; TILE] {
+    let terms = ones(ions).map(|ion| (ion, both_halves(plan.dense_tags()[ion].factor)));
+    let [high, low] =
+        add_rows(vectors, &range.sheet.dense_rows()[tile], terms, ions.count_ones() as usize);
+    bytemuck::cast([high.words(), low.words()])
+}
+
+/// Each of the `count` terms is an ion, and its factor in both halves.
+#[inline(always)]
+fn add_rows<V: Vectors>(
+    vectors: V,
+    rows: &[DenseRow; DENSE_IONS],
+    terms: impl Iterator<Item = (usize, u32)>,
+    count: usize,
+) -> [Vector<V>; TILE_VECTORS] {
+    // A product with a row lacks 8 bits, and its share 2 more.
+    const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
+    // They start with all that rounding down can lose.
+    let [mut high, mut low] = [vectors.splat(both_halves(count as u16 + ROW_UNITS - 1)); 2];
+    for (ion, factor) in terms {
+        let row = vectors.load(bytemuck::must_cast_ref(&rows[ion % DENSE_IONS]));
+        high = high.add_halves(row.scale_halves(factor));
+        low = low.add_halves(row.raise_halves().scale_halves(factor));
+    }
+    let scale = both_halves(u16::MAX / ROW_UNITS + 1);
+    [high.scale_halves(scale), low.scale_halves(scale)]
 }
 
 #[inline(always)]
@@ -220,8 +274,8 @@ fn add_terms(terms: &Words, sums: &mut [u32; 1 << 16]) {
 /// A *term* has a factor times a share in its high half, and the place of its sum in the low one.
 #[inline(always)]
 fn terms_of<V: Vectors>(postings: Vector<V>, tags: Vector<V>) -> Vector<V> {
-    const COLUMN_PLACE: u32 = Posting::IS_COLUMN | Posting::SLOT;
-    const SINGLE_PLACE: u32 = (CLASSES as u32 - 1) << Posting::NUMBER_SHIFT | Posting::SLOT;
+    const COLUMN_PLACE: u32 = Posting::IS_CORE | Posting::IS_COLUMN | Posting::SLOT;
+    const SINGLE_PLACE: u32 = (CLASSES as u32 - 1) << Posting::LANE_SHIFT | Posting::SLOT;
     // A share lies in a word's high half, raised by so many bits that scaling drops the right ones.
     const RAISED: u32 = u32::BITS - DROPPED_BITS;
     let value = postings << (RAISED - Posting::VALUE_SHIFT) & 255 << RAISED;

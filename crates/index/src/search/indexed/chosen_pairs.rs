@@ -141,7 +141,10 @@ impl ChosenPairs {
             let start = (heads >> LANES.ilog2()) + numbers.times((heads & LAST_LANE) + 1);
             let is_column = postings << Posting::IS_COLUMN.leading_zeros();
             *starts = is_column
-                .if_negative(start, vectors.splat(UNIT as u32) - (numbers & LAST_LANE))
+                .if_negative(
+                    start,
+                    vectors.splat(UNIT as u32) - (postings >> Posting::LANE_SHIFT & LAST_LANE),
+                )
                 .words();
             if part < QUEUED {
                 let (lines, last_lines) =

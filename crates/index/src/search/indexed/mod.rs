@@ -5,7 +5,7 @@
 //! 1. [`locate`] finds the groups that its window covers, and [`query_runs`] the bins that it
 //!    reaches.
 //! 2. [`plan`] reads the directory, and lists the dense rows and the postings to read.
-//! 3. [`bounds`] reads them, and bounds every group.
+//! 3. [`bounds`] reads them, and bounds every group. If many of one peptide pass, [`families`] bounds those again.
 //! 4. [`shortlist`] chooses the groups that pass, [`chosen_pairs`] finds their postings again, and
 //!    [`lanes`] bounds each of their spectra.
 //! 5. [`candidates`] orders the spectra that still pass, and [`rank`] has them scored by [`exact`], the highest bound first.
@@ -20,7 +20,9 @@ mod admission;
 mod bounds;
 mod candidates;
 mod chosen_pairs;
+mod core_terms;
 mod exact;
+mod families;
 mod hint_choice;
 mod lanes;
 mod lists;

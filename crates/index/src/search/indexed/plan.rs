@@ -165,6 +165,8 @@ impl Plan {
         self.rows = [before_rows, prefetch_queue.mark()];
         let [first, last] = [tiles.start, tiles.end - 1].map(|tile| tile * size_of::<u64>() / LINE);
         prefetch_queue.push_run(vectors, sheet.first_groups(), first, last + 1 - first);
+        let lines = size_of_val(sheet.families()).div_ceil(LINE);
+        prefetch_queue.push_run(vectors, sheet.families(), 0, lines.min(VECTOR));
         true
     }
 

@@ -1,11 +1,12 @@
 //! One query's way through the kernel. Each step reads what the step before asked for.
 
-use spectra::PackedQuery;
+use spectra::{Distinct, PackedQuery, SearchOptions};
 
-use super::bounds::walk;
+use super::bounds::{GroupBounds, walk};
+use super::families::FEWEST_MEMBERS;
 use super::rank::TopHits;
 use super::sheet_range::SheetRange;
-use super::vectors::Vectors;
+use super::vectors::{BitSet, Vectors};
 use super::workspace::{Buffers, Scratch, Search, Walked};
 use crate::search::ranking::Ranking;
 use crate::{IndexQuery, Stopped};
@@ -27,6 +28,8 @@ macro_rules! with {
 enum Step {
     Plan,
     BoundGroups,
+    MatchCores,
+    BoundFamilies,
     ReadHeads,
     BoundLanes,
     Admit,
@@ -89,7 +92,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
         else {
             return Ok(());
         };
-        let Buffers { query, plan, shortlist, chosen, candidates, .. } = buffers;
+        let Buffers { query, plan, kept, families, shortlist, chosen, candidates } = buffers;
         let (scratch, prefetch_queue) = (&mut *search.scratch, &mut *search.prefetch_queue);
         match step {
             Step::Plan => {
@@ -109,7 +112,25 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 with!(vectors, sums.add(vectors, (range, plan, pairs), prefetch_queue));
                 with!(vectors, sums.collect(vectors, (range, plan), bounds, prefetch_queue));
                 shortlist.start(range, search.options);
-                self.next_round(vectors, search, true);
+                families.clear();
+                self.next_round(vectors, search, true)?;
+            }
+            Step::MatchCores => {
+                with!(vectors, families.match_cores(vectors, (range, query, plan), prefetch_queue))
+                    .map_err(|damaged| range.report(damaged))?;
+                *step = Step::BoundFamilies;
+            }
+            Step::BoundFamilies => {
+                with!(vectors, families.bound(vectors, (range, &mut kept.bounds), prefetch_queue))
+                    .map_err(|damaged| range.report(damaged))?;
+                let waiting =
+                    narrow_families(vectors, (range, best), buffers, search.options, true)?;
+                let Buffers { kept, shortlist, .. } = buffers;
+                let slots = with!(
+                    vectors,
+                    shortlist.choose_again(vectors, (range, &kept.bounds), &waiting)
+                );
+                self.start_round(vectors, search, slots, false)?;
             }
             Step::ReadHeads => {
                 let by_slot = &mut *scratch.by_slot;
@@ -135,7 +156,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
                     with!(vectors, candidates.prefetch_all_labels(vectors, range, prefetch_queue));
                     *step = Step::Admit;
                 } else {
-                    self.start_contests(vectors, search);
+                    self.start_contests(vectors, search)?;
                 }
             }
             Step::Admit => {
@@ -143,20 +164,24 @@ impl<'a, 'call> QueryState<'a, 'call> {
                 let (least, admission) = (query.bound_for(best.threshold), &mut search.admission);
                 with!(vectors, candidates.admit(vectors, range, least, admission, prefetch_queue))
                     .map_err(|damaged| range.report(damaged))?;
-                self.start_contests(vectors, search);
+                self.start_contests(vectors, search)?;
             }
             Step::Rank => {
                 with!(vectors, best.rank(vectors, search, range, buffers))?;
-                self.after_round(vectors, search);
+                self.after_round(vectors, search)?;
             }
         }
         Ok(())
     }
 
-    fn start_contests(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>) {
+    fn start_contests(
+        &mut self,
+        vectors: impl Vectors,
+        search: &mut Search<'_, '_>,
+    ) -> Result<(), Stopped> {
         let (Some((range, step)), candidates) = (&mut self.current, &mut self.buffers.candidates)
         else {
-            return;
+            return Ok(());
         };
         if candidates.is_empty() {
             return self.after_round(vectors, search);
@@ -168,18 +193,32 @@ impl<'a, 'call> QueryState<'a, 'call> {
             let most = usize::from(search.options.k) * 5 / 4 + 2;
             candidates.prefetch(vectors, range, most, search.prefetch_queue);
         });
+        Ok(())
     }
 
-    fn after_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>) {
-        match self.buffers.shortlist.has_left_some {
-            true => self.next_round(vectors, search, false),
-            false => self.next_range(vectors, search),
+    fn after_round(
+        &mut self,
+        vectors: impl Vectors,
+        search: &mut Search<'_, '_>,
+    ) -> Result<(), Stopped> {
+        if self.buffers.shortlist.has_left_some {
+            return self.next_round(vectors, search, false);
         }
+        self.next_range(vectors, search);
+        Ok(())
     }
 
-    fn next_round(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>, is_first: bool) {
-        let Some((range, step)) = &mut self.current else { return };
-        let Buffers { query, kept, shortlist, chosen, .. } = self.buffers;
+    fn next_round(
+        &mut self,
+        vectors: impl Vectors,
+        search: &mut Search<'_, '_>,
+        is_first: bool,
+    ) -> Result<(), Stopped> {
+        let Some((range, step)) = &mut self.current else { return Ok(()) };
+        if !is_first {
+            narrow_families(vectors, (range, &self.best), self.buffers, search.options, false)?;
+        }
+        let Buffers { query, kept, families, shortlist, .. } = self.buffers;
         if let Some(kept_groups) = search.kept_groups {
             // Reading all labels pays only if the best groups have not given enough hits.
             let may_read = !is_first && self.best.hits.threshold(search.options.k.into()) == 0;
@@ -188,20 +227,46 @@ impl<'a, 'call> QueryState<'a, 'call> {
             let _ =
                 kept_groups.visit((range.segment, range.sheet), range.tiles(), may_read, keep_only);
         }
-        let (Scratch { walked, .. }, prefetch_queue) =
+        let (Scratch { walked, sums, .. }, prefetch_queue) =
             (&mut *search.scratch, &mut *search.prefetch_queue);
-        let Walked { pairs, bounds } = if is_first { &*walked } else { &*kept };
+        let bounds = if is_first { &walked.bounds } else { &kept.bounds };
         let wanted = (&**query, search.options.distinct, self.best.threshold);
-        let slots =
+        let (slots, count) =
             with!(vectors, shortlist.choose(vectors, (range, bounds), wanted, prefetch_queue));
-        if shortlist.groups().is_empty() {
-            return self.next_range(vectors, search);
+        if is_first
+            && count >= *FEWEST_MEMBERS
+            && with!(vectors, families.open(vectors, (range, sums), &slots, prefetch_queue))
+        {
+            std::mem::swap(kept, walked);
+            *step = Step::MatchCores;
+            return Ok(());
         }
-        with!(vectors, chosen.take(vectors, slots, pairs, prefetch_queue));
-        if is_first && shortlist.has_left_some {
+        self.start_round(vectors, search, (slots, count), is_first)
+    }
+
+    /// The range's pairs are in the scratch memory if it `has_just_walked`, and else among the kept ones.
+    fn start_round(
+        &mut self,
+        vectors: impl Vectors,
+        search: &mut Search<'_, '_>,
+        (slots, count): (BitSet, u32),
+        has_just_walked: bool,
+    ) -> Result<(), Stopped> {
+        let Some((range, step)) = &mut self.current else { return Ok(()) };
+        let Buffers { kept, shortlist, chosen, .. } = self.buffers;
+        let (walked, prefetch_queue) = (&mut search.scratch.walked, &mut *search.prefetch_queue);
+        if count > 0 {
+            let pairs = if has_just_walked { &walked.pairs } else { &kept.pairs };
+            with!(vectors, {
+                shortlist.list_groups(range, (&slots, count as usize), prefetch_queue);
+                chosen.take(vectors, slots, pairs, prefetch_queue);
+            });
+        }
+        if has_just_walked && shortlist.has_left_some {
             std::mem::swap(kept, walked);
         }
         *step = Step::ReadHeads;
+        if count == 0 { self.after_round(vectors, search) } else { Ok(()) }
     }
 
     fn next_range(&mut self, vectors: impl Vectors, search: &mut Search<'_, '_>) {
@@ -211,4 +276,19 @@ impl<'a, 'call> QueryState<'a, 'call> {
         let Buffers { query, plan, .. } = self.buffers;
         with!(vectors, plan.start(vectors, range, query, search.prefetch_queue));
     }
+}
+
+/// See [`Families::narrow`](super::families::Families::narrow).
+fn narrow_families(
+    vectors: impl Vectors,
+    (range, best): (&SheetRange<'_>, &TopHits<'_, '_>),
+    Buffers { query, kept, families, shortlist, .. }: &mut Buffers,
+    options: &SearchOptions,
+    is_first: bool,
+) -> Result<BitSet, Stopped> {
+    let least_for =
+        |peptide: &[u8]| GroupBounds::least_for(query.bound_for(best.needed_by(peptide, options)));
+    let round = (&mut shortlist.remaining, is_first && options.distinct == Distinct::Peptide);
+    with!(vectors, families.narrow(vectors, (range, &kept.bounds), round, least_for))
+        .map_err(|damaged| range.report(damaged))
 }

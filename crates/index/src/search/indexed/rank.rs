@@ -140,7 +140,7 @@ impl<'a> TopHits<'a, '_> {
 
     /// The least score with which a spectrum of this peptide could still enter.
     #[inline(always)]
-    fn needed_by(&self, peptide: &[u8], options: &SearchOptions) -> u32 {
+    pub fn needed_by(&self, peptide: &[u8], options: &SearchOptions) -> u32 {
         match options.distinct {
             Distinct::Peptide => self
                 .threshold

@@ -46,6 +46,17 @@ impl<'a> SheetRange<'a> {
         slots
     }
 
+    /// Those of some `groups` that it has, as a set for each tile.
+    #[inline(always)]
+    pub fn parts_of(&self, groups: Range<usize>) -> impl Iterator<Item = (usize, u64)> + use<> {
+        let (start, end) = (groups.start.max(self.groups.start), groups.end.min(self.groups.end));
+        (start / TILE..end.div_ceil(TILE)).map(move |tile| {
+            let before =
+                |group: usize| u64::MAX.unbounded_shl(group.saturating_sub(tile * TILE) as u32);
+            (tile, before(start) & !before(end))
+        })
+    }
+
     #[inline(always)]
     pub fn holds(&self, key: u32) -> bool {
         (self.lowest_key..=self.highest_key).contains(&key)

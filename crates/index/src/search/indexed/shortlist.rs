@@ -28,9 +28,11 @@ pub(super) struct Shortlist {
     /// Where the fronts of their records lie in the queue.
     pub fronts: [Mark; 2],
     /// The slots of the range's groups that no round has taken yet.
-    remaining: BitSet,
+    pub remaining: BitSet,
     /// How many peptides the next round should take.
     quota: u32,
+    /// The bound that this round's groups must reach.
+    cut: u16,
     /// Whether this round left out groups that passed the threshold.
     pub has_left_some: bool,
 }
@@ -51,7 +53,7 @@ impl Shortlist {
         &self.groups[..self.group_count]
     }
 
-    /// Takes the next round's groups, asks for their heads, and returns their slots.
+    /// Returns the slots that the next round should take, and how many they are.
     #[inline(always)]
     pub fn choose(
         &mut self,
@@ -59,24 +61,37 @@ impl Shortlist {
         (range, bounds): (&SheetRange<'_>, &GroupBounds),
         (query, distinct, threshold): (&QueryRuns, Distinct, u32),
         prefetch_queue: &mut PrefetchQueue,
-    ) -> BitSet {
+    ) -> (BitSet, u32) {
         prefetch_queue.ask::<8>();
         let [least, perfect] =
             [threshold, PERFECT].map(|it| GroupBounds::least_for(query.bound_for(it)));
-        let (mut chosen, mut count) = self.reaching(vectors, range, bounds, least);
-        let mut cut = least;
-        if count / 2 > self.quota {
-            cut = self.find_cut(vectors, (range, bounds), distinct, least, perfect.max(least));
-            (chosen, count) = self.reaching(vectors, range, bounds, cut);
+        let mut chosen = self.reaching(vectors, range, bounds, least);
+        self.cut = least;
+        if chosen.1 / 2 > self.quota {
+            self.cut = self.find_cut(vectors, (range, bounds), distinct, least, perfect.max(least));
+            chosen = self.reaching(vectors, range, bounds, self.cut);
         }
-        (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
-        self.list_groups(range, (&chosen, count as usize), prefetch_queue);
+        (self.has_left_some, self.quota) = (self.cut > least, self.quota.saturating_mul(4));
         chosen
     }
 
-    /// Moves `count` chosen slots from the remaining ones to the list of groups.
+    /// The same round, after some bounds have fallen. The `waiting` slots are left to the next.
     #[inline(always)]
-    fn list_groups(
+    pub fn choose_again(
+        &mut self,
+        vectors: impl Vectors,
+        (range, bounds): (&SheetRange<'_>, &GroupBounds),
+        waiting: &BitSet,
+    ) -> (BitSet, u32) {
+        let (mut chosen, _) = self.reaching(vectors, range, bounds, self.cut);
+        chosen.iter_mut().zip(waiting).for_each(|(chosen, waiting)| *chosen &= !waiting);
+        self.has_left_some |= *waiting != BitSet::default();
+        (chosen, range.tiles().map(|tile| chosen[tile % TILES].count_ones()).sum())
+    }
+
+    /// Moves `count` chosen slots from the remaining ones to the list of groups, and asks for their heads.
+    #[inline(always)]
+    pub fn list_groups(
         &mut self,
         range: &SheetRange<'_>,
         (chosen, count): (&BitSet, usize),

@@ -6,6 +6,7 @@ use super::admission::Admission;
 use super::bounds::{GroupBounds, Sums};
 use super::candidates::Candidates;
 use super::chosen_pairs::{BySlot, ChosenPairs};
+use super::families::Families;
 use super::lanes::LaneSums;
 use super::pairs::Pairs;
 use super::plan::Plan;
@@ -32,6 +33,7 @@ pub(super) struct Buffers {
     pub plan: Plan,
     /// Only while its range has rounds to come.
     pub kept: Walked,
+    pub families: Families,
     pub shortlist: Shortlist,
     pub chosen: ChosenPairs,
     pub candidates: Candidates,
@@ -54,8 +56,16 @@ pub(super) struct Walked {
 
 impl Default for Buffers {
     fn default() -> Buffers {
-        let (chosen, plan, kept, shortlist, candidates) = Default::default();
-        Buffers { chosen, query: bytemuck::zeroed_box(), plan, kept, shortlist, candidates }
+        let (chosen, plan, kept, families, shortlist, candidates) = Default::default();
+        Buffers {
+            chosen,
+            query: bytemuck::zeroed_box(),
+            plan,
+            kept,
+            families,
+            shortlist,
+            candidates,
+        }
     }
 }
 

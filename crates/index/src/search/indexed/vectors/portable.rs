@@ -53,6 +53,23 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
+    fn lower_halves(self, words: Words) -> Words {
+        each(|place| words[place] >> 8 & 0x00ff_00ff)
+    }
+
+    #[inline(always)]
+    fn max_bytes(self, one: Words, other: Words) -> Words {
+        let [mut one, other]: [[u8; 4 * VECTOR]; 2] = cast([one, other]);
+        one.iter_mut().zip(other).for_each(|(one, other)| *one = other.max(*one));
+        cast(one)
+    }
+
+    #[inline(always)]
+    fn look_up(self, places: Words, table: &[u8; 16]) -> Words {
+        cast(cast::<_, [u8; 4 * VECTOR]>(places).map(|place| table[usize::from(place) % 16]))
+    }
+
+    #[inline(always)]
     fn halves_at_least(self, words: Words, least: Words) -> u32 {
         let [words, least]: [[Shorts; 2]; 2] = cast([words, least]);
         let part = |nth: usize| u32::from(PortableShorts.at_least(words[nth], least[nth]));

@@ -1,0 +1,192 @@
+//! Tighter bounds for the groups of a range's [families](crate::sheet::family), if many of them pass.
+//!
+//! Such a family is *opened*, and its passing groups are its *members*. A member's new bound is its best
+//! lane's sum over the core, plus what the first bounds gave it for the *rest* of its peaks.
+
+use std::ops::Range;
+
+use super::bounds::{self, GroupBounds, Rest, Sums};
+use super::core_terms::CoreTerms;
+use super::plan::Plan;
+use super::prefetch_queue::PrefetchQueue;
+use super::query_runs::QueryRuns;
+use super::sheet_range::{SheetRange, TILES};
+use super::vectors::{BitSet, Vectors};
+use crate::prefetch::LINE;
+use crate::sheet::family::{BLOCK_GROUPS, Family};
+use crate::sheet::family_writer::knob;
+use crate::sheet::{Damaged, TILE, ones};
+
+/// With fewer members, their records cost less than the core.
+pub(super) static FEWEST_MEMBERS: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| knob("MEMBERS", 5) as u32);
+/// A first round takes the members that come within so many hundredths of the family's highest bound.
+static MARGIN: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("MARGIN", 6) as u32);
+/// A header, and the extents and the peptide of a usual core.
+const HEADER_LINES: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Families {
+    opened: Vec<Opened>,
+    /// In order of group.
+    members: Vec<Member>,
+    terms: CoreTerms,
+}
+
+struct Opened {
+    family: Family,
+    members: Range<usize>,
+    terms: [Range<usize>; 2],
+    highest: u16,
+}
+
+#[derive(Clone, Copy)]
+struct Member {
+    group: u16,
+    rest: Rest,
+}
+
+impl Families {
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        self.opened.clear();
+    }
+
+    /// Opens those with enough groups among the `passing` slots, and asks for their headers. Says whether there are any.
+    #[inline(always)]
+    pub fn open(
+        &mut self,
+        vectors: impl Vectors,
+        (range, sums): (&SheetRange<'_>, &Sums),
+        passing: &BitSet,
+        prefetch_queue: &mut PrefetchQueue,
+    ) -> bool {
+        self.members.clear();
+        let all = range.sheet.families();
+        let first = all.partition_point(|family| family.groups().end <= range.groups.start);
+        for family in all[first..].iter().take_while(|it| it.groups().start < range.groups.end) {
+            let tiles = || {
+                range
+                    .parts_of(family.groups())
+                    .map(|(tile, part)| (tile, part & passing[tile % TILES]))
+            };
+            if tiles().map(|(_, set)| set.count_ones()).sum::<u32>() < *FEWEST_MEMBERS {
+                continue;
+            }
+            let start = self.members.len();
+            for (tile, set) in tiles() {
+                let groups = ones(set).map(|place| tile * TILE + place);
+                self.members
+                    .extend(groups.map(|it| Member { group: it as u16, rest: sums.rest_of(it) }));
+            }
+            let members = start..self.members.len();
+            self.opened.push(Opened {
+                family: *family,
+                members,
+                terms: Default::default(),
+                highest: 0,
+            });
+            let (bytes, line) = (range.sheet.bytes(), family.core as usize / LINE);
+            prefetch_queue.back_and_pages(bytes, 0, 0).1.push_one(line as u32, true);
+            prefetch_queue.push_run(vectors, bytes, line, HEADER_LINES);
+        }
+        !self.opened.is_empty()
+    }
+
+    /// Finds the rows that the query reaches, and asks for their lines in the members' blocks.
+    #[inline(always)]
+    pub fn match_cores(
+        &mut self,
+        vectors: impl Vectors,
+        (range, query, plan): (&SheetRange<'_>, &QueryRuns, &Plan),
+        prefetch_queue: &mut PrefetchQueue,
+    ) -> Result<(), Damaged> {
+        self.terms.clear();
+        for one in &mut self.opened {
+            let (core, members) =
+                (range.sheet.core(&one.family)?, &mut self.members[one.members.clone()]);
+            one.terms = self.terms.add(vectors, &core, query, prefetch_queue);
+            let blocks = members.chunk_by(|a, b| a.block(&one.family) == b.block(&one.family));
+            self.terms.prefetch(
+                vectors,
+                &core,
+                blocks.map(|some| some[0].block(&one.family)),
+                prefetch_queue,
+            );
+            for some in members.chunk_by_mut(|a, b| a.tile() == b.tile()) {
+                let others = plan.dense_ions & !core.dense_ions;
+                let dense = bounds::dense_sums(vectors, (range, plan), some[0].tile(), others);
+                for member in some {
+                    member.rest.shared =
+                        member.rest.shared.saturating_add(dense[usize::from(member.group) % TILE]);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lowers the members' bounds.
+    #[inline(always)]
+    pub fn bound(
+        &mut self,
+        vectors: impl Vectors,
+        (range, bounds): (&SheetRange<'_>, &mut GroupBounds),
+        prefetch_queue: &mut PrefetchQueue,
+    ) -> Result<(), Damaged> {
+        for one in &mut self.opened {
+            let (core, family) = (range.sheet.core(&one.family)?, &one.family);
+            let adder = self.terms.adder(&core, &one.terms);
+            let members = &self.members[one.members.clone()];
+            for some in members.chunk_by(|a, b| a.block(family) == b.block(family)) {
+                let sums = adder.add_up(vectors, some[0].block(family), prefetch_queue);
+                for &Member { group, rest } in some {
+                    let nth = usize::from(group).wrapping_sub(family.groups().start) % BLOCK_GROUPS;
+                    let classes = sums.iter().zip(rest.singles);
+                    let best = classes
+                        .fold(0, |best, (core, singles)| best.max(core[nth] + u32::from(singles)));
+                    let bound = bounds.of(group.into());
+                    *bound = (best + u32::from(rest.shared)).min((*bound).into()) as u16;
+                    one.highest = one.highest.max(*bound);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes out of the `remaining` slots the opened families' groups that are below what their peptide
+    /// needs. Only a peptide's best spectrum counts, so for a first round it returns those that should
+    /// wait until the best few have been scored.
+    #[inline(always)]
+    pub fn narrow(
+        &self,
+        vectors: impl Vectors,
+        (range, bounds): (&SheetRange<'_>, &GroupBounds),
+        (remaining, is_first): (&mut BitSet, bool),
+        least_for: impl Fn(&[u8]) -> u16,
+    ) -> Result<BitSet, Damaged> {
+        let mut waiting = BitSet::default();
+        for Opened { family, highest, .. } in &self.opened {
+            let least = least_for(range.sheet.core(family)?.peptide);
+            let cut =
+                if is_first { (u32::from(*highest) * (100 - *MARGIN) / 100) as u16 } else { 0 };
+            for (tile, part) in range.parts_of(family.groups()) {
+                remaining[tile % TILES] &= !part | bounds.reaching(vectors, tile, least);
+                waiting[tile % TILES] |=
+                    part & remaining[tile % TILES] & !bounds.reaching(vectors, tile, cut);
+            }
+        }
+        Ok(waiting)
+    }
+}
+
+impl Member {
+    #[inline(always)]
+    fn tile(&self) -> usize {
+        usize::from(self.group) / TILE
+    }
+
+    #[inline(always)]
+    fn block(&self, family: &Family) -> usize {
+        (usize::from(self.group) - family.groups().start) / BLOCK_GROUPS
+    }
+}
