@@ -81,12 +81,15 @@ pub fn check(bytes: &[u8]) {
     }
 }
 
-/// Replicates of three peptides, each a little changed from the one before.
+/// Replicates of three peptides, each a little changed from the one before. One seed has enough for a family.
 pub fn seeds() -> Vec<Vec<u8>> {
     let peaks = (0..30).flat_map(|peak| [peak, peak / 2, peak % 2, 255 - 7 * peak]);
     let replicates = (0..40).flat_map(|nth| {
         [[100 + nth % 30, nth % 9, 0, 60 + nth], [40, nth, 7, 40], [200, nth, nth / 18, 1]].concat()
     });
     let steps: Vec<u8> = peaks.chain(replicates).collect();
-    [[20, 0x90, 0], [50, 0x25, 60]].map(|options| [&options[..], &steps].concat()).into()
+    let family = (0..30).flat_map(|nth| [[100 + nth, nth % 3, 0, 250 - 5 * nth], [200, 0, 1, 12]]);
+    let with_family = [steps.clone(), family.flatten().collect()].concat();
+    let seeds = [([20, 0x90, 0], &steps), ([50, 0x25, 60], &steps), ([20, 0x90, 14], &with_family)];
+    seeds.map(|(options, steps)| [&options[..], steps].concat()).into()
 }

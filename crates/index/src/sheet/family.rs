@@ -4,20 +4,24 @@
 //! second copy of their columns at those ions, which bounds all their lanes from a few lines.
 //!
 //! ```text
-//! header | an extent for each row | peptide | levels for each row | blocks
+//! header | an extent for each ion | a mean for each ion | peptide | levels for each row | blocks
 //! ```
-//! A *row* is one ion, and the rows are in order of position. A *block* has a line for each row, with
-//! four bits for each lane of eight groups. They name one of the row's 16 *levels*, which bounds the share of
-//! that lane's peak. A lane has at most one peak in a row. Every column is in the core or not as a whole:
-//! the header names the dense ones, and a [posting](super::posting) says it of its own.
+//! Each ion has a *row*, in order of position. A *block* has a line for each row, with four bits for each
+//! lane of eight groups. They name one of the row's 16 *levels*, which is near the share of that lane's peak.
+//! A lane has at most one peak in a row. Every column is in the core or not as a whole: the header names the
+//! dense ones, and a [posting](super::posting) says it of its own.
+//!
+//! A peak's *error* is its share less its level. A lane's errors, each times its ion's mean share, add up to no more
+//! than 0. One last row bounds their length, which is the root of their squares, unless none is positive.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, try_cast_slice};
 
-use super::layout::ALIGNMENT;
 use super::{Damaged, LANES, Sheet};
+use crate::prefetch::LINE;
 
+/// With the row of the errors.
 pub(crate) const MAX_ROWS: usize = 64;
 pub(crate) const BLOCK_GROUPS: usize = 8;
 pub(crate) const LEVELS: usize = 16;
@@ -38,7 +42,7 @@ pub(crate) struct Family {
 #[repr(C)]
 pub(super) struct Header {
     pub dense_ions: u64,
-    pub rows: u32,
+    pub ions: u32,
     pub peptide_bytes: u32,
 }
 
@@ -57,8 +61,10 @@ pub(crate) struct Core<'a> {
     /// The set of those whose columns it has.
     pub dense_ions: u64,
     pub extents: &'a [Extent],
+    /// In the unit of a dense row, as the levels are.
+    pub means: &'a [u8],
     pub peptide: &'a [u8],
-    /// For each row, rising shares in the unit of a dense row. The first is 0.
+    /// For each row. The first is 0.
     pub levels: &'a [[u8; LEVELS]],
     /// All blocks, one after the other.
     pub lines: &'a [RowLine],
@@ -72,13 +78,13 @@ impl Family {
 }
 
 impl Header {
-    /// How far from the core's start its peptide, its levels and its blocks lie.
+    /// How far from the core's start its means, its peptide, its levels and its blocks lie.
     #[inline(always)]
-    pub fn parts(&self) -> [usize; 3] {
-        let rows = self.rows as usize;
-        let peptide = size_of::<Header>() + rows * size_of::<Extent>();
-        let levels = (peptide + self.peptide_bytes as usize).next_multiple_of(LEVELS);
-        [peptide, levels, (levels + rows * LEVELS).next_multiple_of(ALIGNMENT)]
+    pub fn parts(&self) -> [usize; 4] {
+        let ions = self.ions as usize;
+        let means = size_of::<Header>() + ions * size_of::<Extent>();
+        let levels = (means + ions + self.peptide_bytes as usize).next_multiple_of(LEVELS);
+        [means, means + ions, levels, (levels + (ions + 1) * LEVELS).next_multiple_of(LINE)]
     }
 }
 
@@ -106,16 +112,17 @@ impl<'a> Sheet<'a> {
     pub fn core(self, family: &Family) -> Result<Core<'a>, Damaged> {
         let bytes = self.bytes().get(family.core as usize..).ok_or(Damaged)?;
         let header = &part::<Header>(bytes, 0, 1)?[0];
-        if header.rows as usize > MAX_ROWS {
+        if header.ions as usize >= MAX_ROWS {
             return Err(Damaged);
         }
-        let (rows, [peptide, levels, blocks]) = (header.rows as usize, header.parts());
+        let (ions, [means, peptide, levels, blocks]) = (header.ions as usize, header.parts());
         Ok(Core {
             dense_ions: header.dense_ions,
-            extents: part(bytes, size_of::<Header>(), rows)?,
+            extents: part(bytes, size_of::<Header>(), ions)?,
+            means: part(bytes, means, ions)?,
             peptide: part(bytes, peptide, header.peptide_bytes as usize)?,
-            levels: part(bytes, levels, rows)?,
-            lines: part(bytes, blocks, rows * family.groups().len().div_ceil(BLOCK_GROUPS))?,
+            levels: part(bytes, levels, ions + 1)?,
+            lines: part(bytes, blocks, (ions + 1) * family.groups().len().div_ceil(BLOCK_GROUPS))?,
         })
     }
 }

@@ -6,23 +6,21 @@ use bytemuck::{Zeroable, bytes_of, cast_slice};
 
 use super::axis::BELOW;
 use super::columns::{GroupPeaks, NewColumn};
-use super::dense::{DENSE_IONS, SHARES_PER_BYTE};
-use super::family::{BLOCK_GROUPS, Extent, Family, Header, LEVELS, MAX_ROWS, NIBBLES, RowLine};
+use super::dense::DENSE_IONS;
+use super::family::{BLOCK_GROUPS, Extent, Family, Header, MAX_ROWS, NIBBLES, RowLine};
 use super::label::Member;
 use super::layout::ALIGNMENT;
+use super::levels::{Levels, balance, byte_of};
 use super::list_writer::{ListWriter, PostingPlace};
 use super::posting::Length;
 use super::{LANES, WHOLE_SHARE, ones};
 
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
 /// A peptide with fewer replicates has no core.
-pub(super) static FEWEST_REPLICATES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| knob("FEWEST", 192));
+pub(super) const FEWEST_REPLICATES: usize = 192;
 /// Of the lanes, so many in a hundred must have a row's ion.
-static RAREST: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("RAREST", 20));
-static ROWS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("ROWS", 48));
+const RAREST: usize = 25;
+const MOST_IONS: usize = 48;
+const _: () = assert!(MOST_IONS < MAX_ROWS);
 /// A row takes the columns within so many positions of its middle, and within 5 ppm more.
 const NEAR: u32 = 4;
 const POSITIONS_PER_STEP: u32 = 200_000;
@@ -46,8 +44,7 @@ struct FamilyColumn {
     /// The lowest and the highest position of its peaks.
     ends: [u32; 2],
     lanes: u16,
-    /// In the unit of a dense row.
-    shares: [u8; LANES],
+    shares: [u16; LANES],
 }
 
 #[derive(Default)]
@@ -65,14 +62,24 @@ impl FamilyColumn {
         for lane in ones(lanes.into()) {
             let own = position + u32::from(offsets[lane]) - BELOW;
             ends = [ends[0].min(own), ends[1].max(own)];
-            let share = lengths[lane].share(weights[lane]).min(WHOLE_SHARE);
-            shares[lane] = share.div_ceil(SHARES_PER_BYTE) as u8;
+            shares[lane] = lengths[lane].share(weights[lane]).min(WHOLE_SHARE) as u16;
         }
         FamilyColumn { group, position, ends, lanes, shares }
     }
 
     fn total(&self) -> u32 {
         self.shares.iter().copied().map(u32::from).sum()
+    }
+}
+
+impl Row {
+    fn total(&self) -> usize {
+        self.columns.iter().map(|column| column.total() as usize).sum()
+    }
+
+    fn extent(&self) -> Extent {
+        let ends = || self.columns.iter().flat_map(|column| column.ends);
+        Extent::new(ends().fold(u32::MAX, u32::min), ends().fold(0, u32::max))
     }
 }
 
@@ -97,7 +104,7 @@ impl FamilyWriter {
 
     /// Appends the core to the `records` and marks its postings, if the groups are enough for one.
     pub fn finish(&mut self, lists: &mut ListWriter, records: &mut Vec<u8>) -> Option<Family> {
-        let family = (self.replicates >= *FEWEST_REPLICATES).then(|| {
+        let family = (self.replicates >= FEWEST_REPLICATES).then(|| {
             let rows = self.choose_rows();
             rows.iter().flat_map(|row| &row.postings).for_each(|&place| lists.mark_core(place));
             records.resize(records.len().next_multiple_of(ALIGNMENT), 0);
@@ -119,17 +126,15 @@ impl FamilyWriter {
         self.dense.iter().for_each(|&(ion, column)| rows[ion].columns.push(column));
         self.find_posted_rows(&mut rows);
         rows.retain(|row| self.is_common(row.columns.iter()));
-        rows.sort_by_cached_key(|row| {
-            Reverse(row.columns.iter().map(FamilyColumn::total).sum::<u32>())
-        });
-        rows.truncate(MAX_ROWS.min(*ROWS));
+        rows.sort_by_cached_key(|row| Reverse(row.total()));
+        rows.truncate(MOST_IONS);
         rows.sort_by_key(|row| row.columns[0].position);
         rows
     }
 
     fn is_common<'a>(&self, columns: impl Iterator<Item = &'a FamilyColumn>) -> bool {
         let peaks: u32 = columns.map(|column| column.lanes.count_ones()).sum();
-        100 * peaks as usize >= *RAREST * self.replicates
+        100 * peaks as usize >= RAREST * self.replicates
     }
 
     /// Each row takes the columns around the position where the most are left.
@@ -175,57 +180,59 @@ impl FamilyWriter {
             rows.iter().filter_map(|row| row.dense_ion).fold(0, |set, ion| set | 1 << ion);
         let header = Header {
             dense_ions,
-            rows: rows.len() as u32,
+            ions: rows.len() as u32,
             peptide_bytes: self.peptide.len() as u32,
         };
-        let (start, [_, first_level, first_block]) = (out.len(), header.parts());
-        out.extend_from_slice(bytes_of(&header));
-        for row in rows {
-            let ends = || row.columns.iter().flat_map(|column| column.ends);
-            out.extend_from_slice(bytes_of(&Extent::new(
-                ends().fold(u32::MAX, u32::min),
-                ends().fold(0, u32::max),
-            )));
+        let mut means = [0; MAX_ROWS];
+        for (mean, row) in means.iter_mut().zip(rows) {
+            *mean = byte_of((row.total() / self.replicates) as u16);
         }
+        let (levels, lines) = self.round(rows, &means);
+        let (start, [.., first_level, first_block]) = (out.len(), header.parts());
+        out.extend_from_slice(bytes_of(&header));
+        rows.iter().for_each(|row| out.extend_from_slice(bytes_of(&row.extent())));
+        out.extend_from_slice(&means[..rows.len()]);
         out.extend_from_slice(&self.peptide);
         out.resize(start + first_level, 0);
-        let mut lines = vec![RowLine::zeroed(); rows.len() * self.groups.div_ceil(BLOCK_GROUPS)];
-        for (nth, row) in rows.iter().enumerate() {
-            let levels = levels_for(&row.columns);
-            out.extend(levels);
-            for FamilyColumn { group, lanes, shares, .. } in &row.columns {
-                let line = &mut lines[group / BLOCK_GROUPS * rows.len() + nth];
-                for lane in ones((*lanes).into()) {
-                    let level = levels.iter().filter(|&&level| level < shares[lane]).count() as u16;
-                    line.0[lane / NIBBLES][group % BLOCK_GROUPS] |= level << (4 * (lane % NIBBLES));
-                }
-            }
-        }
+        out.extend(levels.iter().flat_map(|row| row.levels));
         out.resize(start + first_block, 0);
         out.extend_from_slice(cast_slice(&lines));
     }
-}
 
-/// Rounding up adds least if the levels lie as densely as the root of the shares' density.
-fn levels_for(columns: &[FamilyColumn]) -> [u8; LEVELS] {
-    let mut counts = [0u32; 256];
-    columns
-        .iter()
-        .flat_map(|column| column.shares)
-        .for_each(|share| counts[usize::from(share)] += 1);
-    let highest = counts.iter().rposition(|&count| count > 0).unwrap_or(0);
-    let roots = counts.map(|count| (256 * u64::from(count)).isqrt());
-    let (mut levels, mut next) = ([highest as u8; LEVELS], 1);
-    let (mut left, mut since) = (roots[1..].iter().sum::<u64>(), 0);
-    levels[0] = 0;
-    for share in 1..highest {
-        since += roots[share];
-        if next < LEVELS - 1
-            && since > 0
-            && (since + roots[share + 1] / 2) * (LEVELS - next) as u64 >= left
-        {
-            (levels[next], next, left, since) = (share as u8, next + 1, left - since, 0);
+    /// The levels and the blocks, with the row of the errors.
+    fn round(&self, rows: &[Row], means: &[u8; MAX_ROWS]) -> (Vec<Levels>, Vec<RowLine>) {
+        let shares =
+            |row: &Row| Levels::of(row.columns.iter().flat_map(|it| it.shares).map(byte_of));
+        let (mut levels, mut columns) =
+            (Vec::from_iter(rows.iter().map(shares)), vec![Vec::new(); self.groups]);
+        for (nth, row) in rows.iter().enumerate() {
+            row.columns.iter().for_each(|column| columns[column.group].push((nth, &column.shares)));
         }
+        let mut lines =
+            vec![RowLine::zeroed(); (rows.len() + 1) * self.groups.div_ceil(BLOCK_GROUPS)];
+        let mut set = |row: usize, place: usize, level: u8| {
+            let (group, lane) = (place / LANES, place % LANES);
+            let line = &mut lines[group / BLOCK_GROUPS * (rows.len() + 1) + row];
+            line.0[lane / NIBBLES][group % BLOCK_GROUPS] |=
+                u16::from(level) << (4 * (lane % NIBBLES));
+        };
+        let (mut peaks, mut errors) = (Vec::new(), Vec::new());
+        for place in 0..self.groups * LANES {
+            let shares =
+                columns[place / LANES].iter().map(|&(row, shares)| (row, shares[place % LANES]));
+            peaks.clear();
+            peaks.extend(
+                shares.filter(|it| it.1 > 0).map(|(row, share)| levels[row].nearest(row, share)),
+            );
+            errors.push(balance(&mut peaks, means));
+            peaks.iter().for_each(|peak| set(peak.row, place, peak.level));
+        }
+        let of_errors = Levels::of(errors.iter().copied());
+        errors
+            .iter()
+            .enumerate()
+            .for_each(|(place, &it)| set(rows.len(), place, of_errors.above(it)));
+        levels.push(of_errors);
+        (levels, lines)
     }
-    levels
 }

@@ -51,7 +51,7 @@ struct Group {
 impl SheetWriter {
     pub fn start_peptide(&mut self, replicates: usize) {
         self.end_family();
-        self.has_many = replicates >= *FEWEST_REPLICATES;
+        self.has_many = replicates >= FEWEST_REPLICATES;
     }
 
     fn end_family(&mut self) {

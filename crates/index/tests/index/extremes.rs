@@ -126,8 +126,25 @@ fn narrow_windows_in_sheets_of_thousands_of_groups() {
 fn no_bytes_of_a_sheet_crash_a_search_or_forge_a_hit() {
     let mut chemistry = Chemistry::new(5);
     let entries = chemistry.deposit(400);
+    search_damaged(&entries, || chemistry.query());
+}
+
+#[test]
+fn no_bytes_of_a_family_crash_a_search_or_forge_a_hit() {
+    let mut random = StdRng::seed_from_u64(6);
+    let pattern = spectrum(&mut random, 900.0);
+    let mut replicate = || {
+        let intensity = pattern.intensity.iter().map(|it| it * random.random_range(0.3..1.0));
+        Spectrum { intensity: intensity.collect(), ..pattern.clone() }
+    };
+    let entries = library(400, 1, &mut replicate);
+    search_damaged(&entries, || Query::prepare(&replicate()));
+}
+
+fn search_damaged(entries: &[Entry], mut query: impl FnMut() -> Query) {
+    let random = &mut StdRng::seed_from_u64(5);
     let dir = tempfile::tempdir().unwrap();
-    install(&index_of_sheets(dir.path()), 1, &entries);
+    install(&index_of_sheets(dir.path()), 1, entries);
     let read = |file: std::io::Result<fs::DirEntry>| {
         let path = file.unwrap().path();
         (fs::read(&path).unwrap(), path)
@@ -138,7 +155,7 @@ fn no_bytes_of_a_sheet_crash_a_search_or_forge_a_hit() {
 
     let (mut searchers, mut hits, mut stops) = (searchers(), 0, 0);
     for _ in 0..400 {
-        let (random, mut bytes) = (&mut chemistry.random, sound[..sound.len() - 4].to_vec());
+        let mut bytes = sound[..sound.len() - 4].to_vec();
         for _ in 0..*[1, 4, 40].choose(random).unwrap() {
             let start = random.random_range(0..bytes.len());
             let (length, byte) = (*[1, 4, 300].choose(random).unwrap(), random.random());
@@ -149,7 +166,7 @@ fn no_bytes_of_a_sheet_crash_a_search_or_forge_a_hit() {
         fs::write(&path, bytes).unwrap();
         files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 
-        let (options, query) = (random_options(random), pack(&chemistry.query()));
+        let (options, query) = (random_options(random), pack(&query()));
         let index_queries =
             [IndexQuery { query: PackedQuery::split(&query).unwrap().0, threshold: 0, bars: &[] }];
         let snapshot = index_of_sheets(dir.path()).snapshot();

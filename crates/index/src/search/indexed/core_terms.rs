@@ -3,18 +3,21 @@
 //! A row takes the factor of the heaviest query peak that reaches it. Of several rows that have the same
 //! such peak, only one can pair with it, and each of the others at best with its second heaviest. So
 //! each is a *plain* term with its second factor, and a *rival* with the difference. Only the highest rival counts.
+//!
+//! The levels lack the factors times the lane's [errors](crate::sheet::family). Any part of the factors that is
+//! a multiple of the rows' means adds nothing to that. So it is at most the length of what is left of the
+//! factors, times the length of the errors. That is one more term, and is small for a query of the same peptide.
 
 use std::ops::Range;
 
 use bytemuck::{cast, must_cast_ref};
 
-use super::bounds::DROPPED_BITS;
+use super::bounds::ROW_UNITS;
 use super::pairs::Tag;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
-use super::vectors::{VECTOR, Vector, Vectors, parts_of};
+use super::vectors::{VECTOR, Vector, Vectors, both_halves, parts_of};
 use crate::prefetch::{self, LINE};
-use crate::sheet::dense::SHARES_PER_BYTE;
 use crate::sheet::family::{BLOCK_GROUPS, Core, LEVELS, MAX_ROWS, NIBBLES, RowLine};
 use crate::sheet::{LANES, ones};
 
@@ -22,27 +25,25 @@ use crate::sheet::{LANES, ones};
 pub(super) struct CoreTerms {
     plain: Vec<Term>,
     rivals: Vec<Term>,
-    /// Those that the query reaches in the last core.
+    /// Those of the last core that have a term.
     rows: [u32; MAX_ROWS],
     row_count: usize,
 }
 
+/// Where one core's terms lie.
+#[derive(Clone, Default)]
+pub(super) struct Places {
+    pub plain: Range<usize>,
+    pub rivals: Range<usize>,
+}
+
 #[derive(Clone, Copy)]
 struct Term {
-    /// The factor times each of the row's levels, in the unit of the [`Adder`].
-    products: [u8; LEVELS],
-    factor: u16,
+    /// In both halves.
+    factor: u32,
     row: u8,
     /// No rival for the same peak follows.
     is_last: bool,
-}
-
-pub(super) struct Adder<'a> {
-    core: &'a Core<'a>,
-    plain: &'a [Term],
-    rivals: &'a [Term],
-    /// What a product of 1 adds to a bound, times 2^12.
-    unit: u32,
 }
 
 impl Default for CoreTerms {
@@ -58,7 +59,6 @@ impl CoreTerms {
         self.rivals.clear();
     }
 
-    /// Returns the places of the core's plain terms, and of its rivals.
     #[inline(always)]
     pub fn add(
         &mut self,
@@ -66,7 +66,7 @@ impl CoreTerms {
         core: &Core<'_>,
         query: &QueryRuns,
         prefetch_queue: &mut PrefetchQueue,
-    ) -> [Range<usize>; 2] {
+    ) -> Places {
         let (mut reaching, mut count) = ([0; MAX_ROWS], 0);
         let mut queue = prefetch_queue.front::<1>();
         for (extent, row) in core.extents.iter().zip(0..) {
@@ -83,7 +83,6 @@ impl CoreTerms {
                 (peaks & query.all_peaks(), row);
             count += usize::from(peaks & query.all_peaks() != 0);
         }
-        self.row_count = count;
         // Each is a factor above the number of its peak.
         let best_two = |peaks: u64| {
             let keys =
@@ -92,25 +91,29 @@ impl CoreTerms {
         };
         let mut best = [[0; 2]; MAX_ROWS];
         best.iter_mut().zip(&reaching[..count]).for_each(|(best, &peaks)| *best = best_two(peaks));
+
         let (starts, mut rows) = ([self.plain.len(), self.rivals.len()], self.rows.iter());
+        let mut factors = [[0; MAX_ROWS]; 2];
         for alike in best[..count].chunk_by(|one, other| one[0] == other[0]) {
             for ((nth, keys), &row) in (1..).zip(alike).zip(&mut rows) {
-                let term = |factor| Term {
-                    products: [0; _],
-                    factor,
-                    row: row as u8,
-                    is_last: nth == alike.len(),
-                };
+                let is_last = nth == alike.len();
+                let term = |factor| Term { factor: both_halves(factor), row: row as u8, is_last };
                 let [first, second] = keys.map(|key| (key >> 16) as u16);
-                if alike.len() == 1 {
-                    self.plain.push(term(first));
-                } else {
-                    self.plain.extend((second > 0).then_some(term(second)));
-                    self.rivals.push(term(first - second));
-                }
+                let least = if alike.len() == 1 { first } else { second };
+                self.plain.extend((least > 0).then_some(term(least)));
+                self.rivals.extend((alike.len() > 1).then_some(term(first - least)));
+                (factors[0][row as usize % MAX_ROWS], factors[1][row as usize % MAX_ROWS]) =
+                    (least, first);
             }
         }
-        [starts[0]..self.plain.len(), starts[1]..self.rivals.len()]
+        let (mut left, row) = (length_beside(core, &factors), core.extents.len() as u8);
+        while left > 0 {
+            let factor = left.min(u16::MAX.into());
+            self.plain.push(Term { factor: both_halves(factor as u16), row, is_last: true });
+            left -= factor;
+        }
+        (self.rows[count], self.row_count) = (row.into(), count + 1);
+        Places { plain: starts[0]..self.plain.len(), rivals: starts[1]..self.rivals.len() }
     }
 
     /// Asks for what the last core's terms need of these blocks.
@@ -122,12 +125,12 @@ impl CoreTerms {
         blocks: impl Iterator<Item = usize>,
         prefetch_queue: &mut PrefetchQueue,
     ) {
-        let (rows, levels) = (core.extents.len(), core.levels.as_flattened());
+        let (rows, levels) = (core.levels.len(), core.levels.as_flattened());
         let lines = (prefetch::address_of(levels) % LINE + levels.len()).div_ceil(LINE);
         prefetch_queue.push_run(vectors, levels, 0, lines.min(VECTOR));
         for block in blocks {
             let (mut queue, mut pages) = prefetch_queue.back_and_pages(core.lines, MAX_ROWS, 0);
-            pages.push_one(((block + 1) * rows).saturating_sub(1) as u32, true);
+            pages.push_one(((block + 1) * rows - 1) as u32, true);
             for (part, some) in
                 parts_of(&self.rows)[..self.row_count.div_ceil(VECTOR)].iter().enumerate()
             {
@@ -137,90 +140,87 @@ impl CoreTerms {
         }
     }
 
-    /// Chooses the unit in which the highest product just fits a byte. All are rounded up.
-    #[inline(always)]
-    pub fn adder<'a>(
-        &'a mut self,
-        core: &'a Core<'a>,
-        [plain, rivals]: &[Range<usize>; 2],
-    ) -> Adder<'a> {
-        let (plain, rivals) = (&mut self.plain[plain.clone()], &mut self.rivals[rivals.clone()]);
-        let levels_of = |term: &Term| core.levels.get(usize::from(term.row)).unwrap_or(&[0; _]);
-        let product = |term: &Term| u32::from(term.factor) * u32::from(levels_of(term)[LEVELS - 1]);
-        let step = plain.iter().chain(&*rivals).map(product).fold(1, u32::max).div_ceil(254);
-        let inverse = (1u64 << 32).div_ceil(step.into());
-        for terms in [&mut *plain, &mut *rivals] {
-            for term in terms {
-                let factor = (u64::from(term.factor) * inverse).div_ceil(1 << 16) as u32;
-                let levels = levels_of(term);
-                for (product, &level) in term.products.iter_mut().zip(levels) {
-                    *product = (factor.wrapping_mul(level.into()).wrapping_add(0xffff) >> 16) as u8;
-                }
-            }
-        }
-        Adder {
-            core,
-            plain,
-            rivals,
-            unit: (step * SHARES_PER_BYTE).div_ceil(1 << (DROPPED_BITS - 12)),
-        }
-    }
-}
-
-impl Adder<'_> {
     /// For each class of lanes and each group of a block, the highest sum, in the unit of a group's bound.
     #[inline(always)]
     pub fn add_up<V: Vectors>(
         &self,
         vectors: V,
+        (core, places): (&Core<'_>, &Places),
         block: usize,
         prefetch_queue: &mut PrefetchQueue,
-    ) -> [[u32; BLOCK_GROUPS]; NIBBLES] {
-        let rows = self.core.extents.len();
-        let (lines, mut queue) =
-            (&self.core.lines[block * rows..][..rows], prefetch_queue.front::<1>());
-        let zero = vectors.splat(0);
-        // For the low and the high nibbles: sums of whole halves, and of their high bytes.
-        let mut sums = [[zero; 2]; 2];
-        for term in self.plain {
+    ) -> [[u16; BLOCK_GROUPS]; NIBBLES] {
+        let lines = &core.lines[block * core.levels.len()..][..core.levels.len()];
+        let products = |term: &Term| products(vectors, (core.levels, lines), term);
+        let mut queue = prefetch_queue.front::<1>();
+        // They start with all that rounding down can lose.
+        let terms = places.plain.len() + places.rivals.len();
+        let mut sums = [vectors.splat(both_halves(terms as u16 + ROW_UNITS - 1)); NIBBLES];
+        for term in &self.plain[places.plain.clone()] {
             queue.ask();
-            add(&mut sums, products(vectors, term, lines));
+            let products = products(term);
+            (0..NIBBLES).for_each(|class| sums[class] = sums[class].add_halves(products[class]));
         }
-        let mut best = [zero; 2];
-        for term in self.rivals {
-            queue.ask();
-            let [low, high] = products(vectors, term, lines);
-            best = [best[0].max_bytes(low), best[1].max_bytes(high)];
-            if term.is_last {
-                add(&mut sums, std::mem::replace(&mut best, [zero; 2]));
+        let mut best = [vectors.splat(0); NIBBLES];
+        for term in &self.rivals[places.rivals.clone()] {
+            let products = products(term);
+            for class in 0..NIBBLES {
+                best[class] = best[class].max_halves(products[class]);
+                if term.is_last {
+                    (sums[class], best[class]) =
+                        (sums[class].add_halves(best[class]), vectors.splat(0));
+                }
             }
         }
-        let [[low, third], [high, fourth]] = sums;
-        let classes = [low - (third << 8), high - (fourth << 8), third, fourth];
         let mut highest = [[0; BLOCK_GROUPS]; NIBBLES];
-        for (highest, sums) in highest.iter_mut().zip(classes) {
+        for (highest, sums) in highest.iter_mut().zip(sums) {
             let [a, b, c, d]: [[u16; BLOCK_GROUPS]; LANES / NIBBLES] = cast(sums.words());
             for group in 0..BLOCK_GROUPS {
-                let sum = a[group].max(b[group]).max(c[group].max(d[group]));
-                highest[group] =
-                    (u32::from(sum).wrapping_mul(self.unit).wrapping_add((1 << 12) - 1)) >> 12;
+                highest[group] = a[group].max(b[group]).max(c[group].max(d[group])) / ROW_UNITS;
             }
         }
         highest
     }
 }
 
+/// The most that the length of the factors can be, less a multiple of the rows' means. A row's factor is
+/// either of its two.
 #[inline(always)]
-fn products<V: Vectors>(vectors: V, term: &Term, lines: &[RowLine]) -> [Vector<V>; 2] {
-    const NIBBLE: u32 = 0x0f0f_0f0f;
-    let levels = vectors.load(must_cast_ref(&lines[usize::from(term.row)]));
-    [(levels & NIBBLE).look_up(&term.products), (levels >> 4 & NIBBLE).look_up(&term.products)]
+fn length_beside(core: &Core<'_>, [least, most]: &[[u16; MAX_ROWS]; 2]) -> u32 {
+    let mut means = [0; MAX_ROWS];
+    means[..core.means.len()].copy_from_slice(core.means);
+    let (mut dot, mut squares) = (0, 1);
+    for (&mean, &factor) in means.iter().zip(most) {
+        dot += u32::from(mean) * u32::from(factor);
+        squares += u32::from(mean) * u32::from(mean);
+    }
+    // Any multiple is right, and the nearest is best. It has four bits after its point, and so has each distance.
+    let (multiple, mut sum) = ((16 * u64::from(dot) / u64::from(squares)) as u32, 0);
+    for row in 0..MAX_ROWS {
+        let along = multiple * u32::from(means[row]);
+        let distance = |factor: u16| (16 * u32::from(factor)).abs_diff(along);
+        sum += u64::from(distance(least[row]).max(distance(most[row]))).pow(2);
+    }
+    ((sum as f64).sqrt() / 16.0) as u32 + 1
 }
 
+/// A term's products for each class of lanes. They lack 8 bits.
 #[inline(always)]
-fn add<V: Vectors>(sums: &mut [[Vector<V>; 2]; 2], products: [Vector<V>; 2]) {
-    for nibble in 0..2 {
-        let [whole, high] = sums[nibble];
-        sums[nibble] = [whole + products[nibble], high + products[nibble].lower_halves()];
-    }
+fn products<V: Vectors>(
+    vectors: V,
+    (levels, lines): (&[[u8; LEVELS]], &[RowLine]),
+    term: &Term,
+) -> [Vector<V>; NIBBLES] {
+    const NIBBLE: u32 = 0x0f0f_0f0f;
+    let (line, levels) = (
+        vectors.load(must_cast_ref(&lines[usize::from(term.row)])),
+        &levels[usize::from(term.row)],
+    );
+    let (low, high) = ((line & NIBBLE).look_up(levels), (line >> 4 & NIBBLE).look_up(levels));
+    // The low byte that stays beside a high one only raises a bound.
+    [
+        low.raise_halves().scale_halves(term.factor),
+        high.raise_halves().scale_halves(term.factor),
+        low.scale_halves(term.factor),
+        high.scale_halves(term.factor),
+    ]
 }

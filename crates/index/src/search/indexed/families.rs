@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::bounds::{self, GroupBounds, Rest, Sums};
-use super::core_terms::CoreTerms;
+use super::core_terms::{CoreTerms, Places};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
@@ -14,16 +14,16 @@ use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{BitSet, Vectors};
 use crate::prefetch::LINE;
 use crate::sheet::family::{BLOCK_GROUPS, Family};
-use crate::sheet::family_writer::knob;
 use crate::sheet::{Damaged, TILE, ones};
 
 /// With fewer members, their records cost less than the core.
-pub(super) static FEWEST_MEMBERS: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| knob("MEMBERS", 5) as u32);
-/// A first round takes the members that come within so many hundredths of the family's highest bound.
-static MARGIN: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("MARGIN", 6) as u32);
+pub(super) const FEWEST_MEMBERS: u32 = 6;
+/// A first round takes the members that come within so many hundredths of the family's highest bound. It takes all
+/// that could win if the peptide needs at least [`CLOSE`] hundredths of that bound, as it does with a bar.
+const MARGIN: u32 = 4;
+const CLOSE: u32 = 80;
 /// A header, and the extents and the peptide of a usual core.
-const HEADER_LINES: usize = 4;
+const HEADER_LINES: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Families {
@@ -36,7 +36,7 @@ pub(super) struct Families {
 struct Opened {
     family: Family,
     members: Range<usize>,
-    terms: [Range<usize>; 2],
+    terms: Places,
     highest: u16,
 }
 
@@ -70,7 +70,7 @@ impl Families {
                     .parts_of(family.groups())
                     .map(|(tile, part)| (tile, part & passing[tile % TILES]))
             };
-            if tiles().map(|(_, set)| set.count_ones()).sum::<u32>() < *FEWEST_MEMBERS {
+            if tiles().map(|(_, set)| set.count_ones()).sum::<u32>() < FEWEST_MEMBERS {
                 continue;
             }
             let start = self.members.len();
@@ -135,15 +135,20 @@ impl Families {
     ) -> Result<(), Damaged> {
         for one in &mut self.opened {
             let (core, family) = (range.sheet.core(&one.family)?, &one.family);
-            let adder = self.terms.adder(&core, &one.terms);
             let members = &self.members[one.members.clone()];
             for some in members.chunk_by(|a, b| a.block(family) == b.block(family)) {
-                let sums = adder.add_up(vectors, some[0].block(family), prefetch_queue);
+                let sums = self.terms.add_up(
+                    vectors,
+                    (&core, &one.terms),
+                    some[0].block(family),
+                    prefetch_queue,
+                );
                 for &Member { group, rest } in some {
                     let nth = usize::from(group).wrapping_sub(family.groups().start) % BLOCK_GROUPS;
                     let classes = sums.iter().zip(rest.singles);
-                    let best = classes
-                        .fold(0, |best, (core, singles)| best.max(core[nth] + u32::from(singles)));
+                    let best = classes.fold(0, |best, (core, singles)| {
+                        best.max(u32::from(core[nth]) + u32::from(singles))
+                    });
                     let bound = bounds.of(group.into());
                     *bound = (best + u32::from(rest.shared)).min((*bound).into()) as u16;
                     one.highest = one.highest.max(*bound);
@@ -167,8 +172,9 @@ impl Families {
         let mut waiting = BitSet::default();
         for Opened { family, highest, .. } in &self.opened {
             let least = least_for(range.sheet.core(family)?.peptide);
-            let cut =
-                if is_first { (u32::from(*highest) * (100 - *MARGIN) / 100) as u16 } else { 0 };
+            let part_of_highest = |hundredths: u32| (u32::from(*highest) * hundredths / 100) as u16;
+            let holds_back = is_first && least < part_of_highest(CLOSE);
+            let cut = if holds_back { part_of_highest(100 - MARGIN) } else { 0 };
             for (tile, part) in range.parts_of(family.groups()) {
                 remaining[tile % TILES] &= !part | bounds.reaching(vectors, tile, least);
                 waiting[tile % TILES] |=

@@ -234,7 +234,7 @@ impl<'a, 'call> QueryState<'a, 'call> {
         let (slots, count) =
             with!(vectors, shortlist.choose(vectors, (range, bounds), wanted, prefetch_queue));
         if is_first
-            && count >= *FEWEST_MEMBERS
+            && count >= FEWEST_MEMBERS
             && with!(vectors, families.open(vectors, (range, sums), &slots, prefetch_queue))
         {
             std::mem::swap(kept, walked);

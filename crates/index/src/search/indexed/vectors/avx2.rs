@@ -83,7 +83,7 @@ impl Vectors for Avx2 {
         add: _mm256_add_epi32, sub: _mm256_sub_epi32, and: _mm256_and_si256, or: _mm256_or_si256,
         shl: _mm256_sllv_epi32, shr: _mm256_srlv_epi32, times: _mm256_madd_epi16,
         min: _mm256_min_epu32, max: _mm256_max_epu32, add_halves: _mm256_adds_epu16,
-        scale_halves: _mm256_mulhi_epu16, max_bytes: _mm256_max_epu8
+        scale_halves: _mm256_mulhi_epu16, max_halves: _mm256_max_epu16
     }
 
     #[inline(always)]
@@ -104,11 +104,6 @@ impl Vectors for Avx2 {
     #[inline(always)]
     fn raise_halves(self, words: Registers) -> Registers {
         each_register!(words => _mm256_slli_epi16::<8>(words))
-    }
-
-    #[inline(always)]
-    fn lower_halves(self, words: Registers) -> Registers {
-        each_register!(words => _mm256_srli_epi16::<8>(words))
     }
 
     #[inline(always)]

@@ -51,7 +51,7 @@ impl Vectors for Avx512 {
         add: _mm512_add_epi32, sub: _mm512_sub_epi32, and: _mm512_and_si512, or: _mm512_or_si512,
         shl: _mm512_sllv_epi32, shr: _mm512_srlv_epi32, times: _mm512_madd_epi16,
         min: _mm512_min_epu32, max: _mm512_max_epu32, add_halves: _mm512_adds_epu16,
-        scale_halves: _mm512_mulhi_epu16, max_bytes: _mm512_max_epu8
+        scale_halves: _mm512_mulhi_epu16, max_halves: _mm512_max_epu16
     }
 
     #[inline(always)]
@@ -67,11 +67,6 @@ impl Vectors for Avx512 {
     #[inline(always)]
     fn raise_halves(self, words: __m512i) -> __m512i {
         unsafe { _mm512_slli_epi16::<8>(words) }
-    }
-
-    #[inline(always)]
-    fn lower_halves(self, words: __m512i) -> __m512i {
-        unsafe { _mm512_srli_epi16::<8>(words) }
     }
 
     #[inline(always)]

@@ -51,8 +51,7 @@ pub(super) trait Vectors: Copy {
     fn add_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn scale_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn raise_halves(self, words: Self::Raw) -> Self::Raw;
-    fn lower_halves(self, words: Self::Raw) -> Self::Raw;
-    fn max_bytes(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
+    fn max_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
     fn look_up(self, places: Self::Raw, table: &[u8; 16]) -> Self::Raw;
     fn halves_at_least(self, words: Self::Raw, least: Self::Raw) -> u32;
     fn high_halves(self, one: Self::Raw, other: Self::Raw) -> Self::Raw;
@@ -154,15 +153,9 @@ impl<V: Vectors> Vector<V> {
         Vector(self.0, self.0.raise_halves(self.1))
     }
 
-    /// The high byte of each.
     #[inline(always)]
-    pub fn lower_halves(self) -> Self {
-        Vector(self.0, self.0.lower_halves(self.1))
-    }
-
-    #[inline(always)]
-    pub fn max_bytes(self, other: Self) -> Self {
-        Vector(self.0, self.0.max_bytes(self.1, other.1))
+    pub fn max_halves(self, other: Self) -> Self {
+        Vector(self.0, self.0.max_halves(self.1, other.1))
     }
 
     /// Replaces each byte, which must be below 16, by what `table` has at that place.

@@ -45,23 +45,11 @@ impl Vectors for Portable {
         min: u32::min, max: u32::max
     }
 
-    half_by_half! { add_halves: u16::saturating_add, scale_halves: scaled }
+    half_by_half! { add_halves: u16::saturating_add, scale_halves: scaled, max_halves: u16::max }
 
     #[inline(always)]
     fn raise_halves(self, words: Words) -> Words {
         each(|place| words[place] << 8 & 0xff00_ff00)
-    }
-
-    #[inline(always)]
-    fn lower_halves(self, words: Words) -> Words {
-        each(|place| words[place] >> 8 & 0x00ff_00ff)
-    }
-
-    #[inline(always)]
-    fn max_bytes(self, one: Words, other: Words) -> Words {
-        let [mut one, other]: [[u8; 4 * VECTOR]; 2] = cast([one, other]);
-        one.iter_mut().zip(other).for_each(|(one, other)| *one = other.max(*one));
-        cast(one)
     }
 
     #[inline(always)]
