@@ -96,6 +96,12 @@ def leader_of(replicas: Iterable[Node], timeout: float = 2) -> Node:
     return until("a leader", lambda: next((node for node in replicas if directory_metric(node, "leading", timeout)), None))
 
 
+def witness_of(replica: Node) -> Path:
+    """The file in the machine's memory that a running replica has open. A reboot would delete it."""
+    files = (Path(os.path.realpath(link)) for link in Path(f"/proc/{replica['pid']}/fd").iterdir())
+    return next(path for path in files if path.parent.name.startswith("spectramesh-witnesses"))
+
+
 def resident_mb(node: Node) -> int:
     return memory_mb(node["pid"])
 

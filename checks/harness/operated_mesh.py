@@ -8,7 +8,7 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
-from .client import Reply, call
+from .client import Reply, call, text_at
 from .launcher import Ended, run
 from .machine import BINARY
 from .manual_mesh import ManualMesh
@@ -70,6 +70,14 @@ class OperatedMesh(ManualMesh):
     def until_healthy(self, *names: str) -> None:
         until(f"{names} are healthy", lambda: all(self.health(name) == 200 for name in names))
 
+    def until_elected(self) -> None:
+        """Until every replica is healthy, or waits only for the keepers."""
+        def has_leader(name: str) -> bool:
+            status, reason = text_at(f"http://{self.http[name]}/healthz", 3)
+            return status == 200 or "--without-keepers" in reason
+
+        until("the replicas have a leader", lambda: all(map(has_leader, self.replicas)))
+
     def invite(self, lab: str, node: str | None = None, replace: bool = False) -> None:
         flags = ["--leaf", self.leaves[0], "--leaf", self.leaves[1], *["--replace"] * replace]
         self.admin("invite", lab, "--node", node or lab, "--contact", f"{lab}@example.org", *flags)
@@ -117,7 +125,7 @@ class OperatedMesh(ManualMesh):
             shutil.rmtree(self.folder / replica / "data")
             shutil.copytree(self.folder / name / "directory", self.folder / replica / "data")
         self.start(*self.replicas)
-        self.until_healthy(*self.replicas)
+        self.until_elected()
 
     def restore_admin_folder(self, name: str = "backup") -> None:
         self.stop("registrar")

@@ -37,8 +37,9 @@ from .wire import Record, events
 PARTS = {
     1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up",
         "expiry"],
-    2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks", "full_memory"],
-    3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
+    2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks", "labs_restart",
+        "full_memory"],
+    3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "short_of_a_replica", "leaving"],
     4: REGIONAL,
     5: SEALED,
 }

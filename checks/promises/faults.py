@@ -129,6 +129,7 @@ class Faults:
     @contextmanager
     def down(self, nodes, kind="kill", **more):
         with self.fault(kind, nodes, restarts=True, **more) as entry:
+            witnesses = {name: self.mesh.witness(name) for name in nodes if kind == "power_cut"}
             for name in nodes:
                 self.mesh.signal(name, signal.SIGTERM if kind == "term" else signal.SIGKILL)
             for name in nodes:
@@ -139,6 +140,7 @@ class Faults:
                 self.mesh.kill(name)
                 if kind == "power_cut":
                     self.mesh.lose_unsynced(name)
+                    witnesses[name] and witnesses[name].unlink(missing_ok=True)
             since = time.time()
             yield entry
             entry["firm"] = (since, time.time())

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from ..harness.launcher import NamedMesh
-from ..harness.nodes import config_path, configure_tls, setting
+from ..harness.nodes import config_path, configure_tls, setting, witness_of
 from ..harness.ports import first_of_low_ports
 from .proxy import proxy
 from .wire import call
@@ -116,6 +116,11 @@ class Mesh(NamedMesh):
                 synced = struct.unpack("q", os.getxattr(path, SYNCED))[0] if SYNCED in os.listxattr(path) else 0
                 if synced < path.stat().st_size:
                     os.truncate(path, synced)
+
+    def witness(self, name):
+        """Nothing for any node but a running replica that keeps one."""
+        with suppress(StopIteration, OSError):
+            return self.touch(name, lambda pid: witness_of({"pid": pid}))
 
     def resident_mb(self, name):
         return (self.touch(name, lambda pid: int(Path(f"/proc/{pid}/statm").read_text().split()[1])) or 0) * resource.getpagesize() >> 20

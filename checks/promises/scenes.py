@@ -2,7 +2,7 @@
 import re
 import shutil
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
@@ -15,7 +15,7 @@ from .intruders import Intruders
 from .wire import call
 
 STAGED = ["revocations", "firewall", "abandoned_disk", "faulty_minority", "given_up", "second_process", "failing_unlinks", "clocks", "frozen_gateway",
-          "power_cuts", "hostile_clients", "hostile_lab", "leaving"]
+          "power_cuts", "hostile_clients", "hostile_lab", "leaving", "short_of_a_replica", "labs_restart"]
 
 
 class Scenes(Episodes):
@@ -181,6 +181,41 @@ class Scenes(Episodes):
                     self.record.note("breach", promise="OPS-4", what=f"`admin recover` did not bring {lost} back in 30 s")
             time.sleep(13)
             self.empty_if_kept_out(absent)
+
+    def short_of_a_replica(self):
+        """A minority is down throughout. The others crash, or are all stopped, and go on. With an old or empty disk among them they must not."""
+        rng, lab = self.own(), self.labs_of(1)[0]
+        absent = rng.sample(self.replicas, self.minority)
+        rest = [name for name in self.replicas if name not in absent]
+        has_receipt = lambda: self.operator.send(lab, self.labs[lab][0], f"{self.shared.seed}.{lab}.short.{rng.getrandbits(30)}.bulk9", "new", timeout=4)["status"] == 201
+        self.back_up(spoilt := rng.choice(rest))
+        with ExitStack() as until_repaired:
+            with self.holding(absent), self.down(absent):
+                for kind, nodes in [*(("kill", [name]) for name in rest[:2]), (rng.choice(["kill", "term"]), rest)]:
+                    time.sleep(2)
+                    self.strike(kind, nodes, 0.5, rng)
+                    if not self.wait(15, has_receipt):
+                        self.record.note("breach", promise="LIV-4", what=f"no receipt for 15 s after a {kind} of {nodes}, while {absent} are down")
+                until_repaired.enter_context(self.fault(kind := rng.choice(["old", "empty"]), [spoilt], disk=True, restarts=True))
+                with self.holding([spoilt]), self.down([spoilt]):
+                    disk = self.mesh.nodes[spoilt]["data_dir"]
+                    self.copy(self.mesh.folder / "old" / spoilt, disk) if kind == "old" else shutil.rmtree(disk)
+                if self.until_well([spoilt], 8):
+                    self.record.note("breach", promise="LIV-4", what=f"{spoilt} serves on an {kind} disk, while {absent} are down")
+            self.until_well(self.replicas, 60)
+
+    def labs_restart(self):
+        """Lone nodes restart while the replicas fail one at a time. Each is owed again 5 s after its start."""
+        rng = self.own()
+        for lab in self.labs_of(1)[:3]:
+            crashed, paused = rng.sample(self.replicas, 2)
+            self.strike("kill", [crashed], 0.5, rng)
+            self.until_well([crashed])
+            self.strike("kill", self.labs[lab], 1.5, rng)
+            time.sleep(rng.uniform(0, 0.3))
+            self.strike("pause", [paused], 6, rng)
+            self.until_well(self.replicas)
+            time.sleep(1.5)
 
     # Machines.
 

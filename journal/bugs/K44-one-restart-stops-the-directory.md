@@ -1,6 +1,6 @@
 # K44: One clean restart stopped a directory that had a replica down
 
-It was found by an independent tester of the known issues. The same after a crash is [V7](V7-one-crash-stops-the-directory.md), and has no cure.
+It was found by an independent tester of the known issues. The same after a crash is [V7](V7-one-crash-stops-the-directory.md). Since that was fixed, a replica leaves a farewell only if [its machine is about to go down](../witnesses-for-restarts.md#one-witness-never-two).
 
 ## How it showed
 

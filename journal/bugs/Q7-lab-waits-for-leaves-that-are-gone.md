@@ -1,15 +1,17 @@
 # Q7: A lab whose first leaves are gone is missing for 6 s after every restart
 
-It was found by an independent tester of searches. It is open.
+It was found by an independent tester of searches. It is fixed.
 
-## How it shows
+## Cause
 
-The two leaves in a lab's file are stopped and revoked, and the lab has moved to others. Each restart leaves it missing for 6.1 s, in place of 0.1 s.
+A node that starts gives its first choices 6 s, since a whole mesh may be starting. It did not remember that it had long used others.
 
-## Suspected cause
+## Fix
 
-`directory/tree/ranking.rs` ranks a listed leaf first even if it is in no chart, and `plan.rs` gives it 6 s although the connection is refused at once.
+`tree.json` has the links that last worked. A node that has no link after half a second dials those as well, at home or abroad, and with no directory.
+
+Giving up on a leaf as soon as it refuses a connection would have sent every lab to the first leaf that comes up after a power cut.
 
 ## Tests
 
-`checks/probes/coverage/restarted_lab_waits_for_leaves_that_are_gone.py` is expected to fail, and its control to pass.
+`restarted_lab_waits_for_leaves_that_are_gone.py` failed before the fix. `a_lab_that_restarts_goes_back_to_the_leaves_that_worked` has a lost region too.

@@ -13,15 +13,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
-| V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | W131 | [A few schedules with replacements do not end at rest](W131-rare-schedules-do-not-recover.md) |
 | W223, W226 | [A busy lab of several nodes refuses sound uploads around replacements](W223-needless-refusals-around-replacements.md) |
-| K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
 | N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
-| Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
@@ -114,6 +111,12 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | S0, G1 | [A replica skipped a withdrawal, and its state differed from then on](S0-replica-skips-a-withdrawal.md) |
 | K18, K19 | [Isomers that few ions tell apart are identified, and the q-value alone is too low](K18-near-isomers-are-identified.md) |
 | W191 | [Stored entries that name no peptide can crowd a match out of the ten hits](W191-nameless-entries-crowd-matches-out.md) |
+| V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
+| K58 | [A new lab of three does nothing until its third node has run](K58-new-lab-waits-for-its-third-node.md) |
+| Q7 | [A lab whose first leaves are gone is missing for 6 s after every restart](Q7-lab-waits-for-leaves-that-are-gone.md) |
+| W300 | [After an orderly shutdown, one replica that does not return stops all searches](W300-shutdown-needs-every-replica.md) |
+| W301 | [A replica's `/healthz` says `ok` while it serves nobody](W301-waiting-replica-is-called-well.md) |
+| W302 | [`lab doctor` blames the clock for lapsed certificates](W302-doctor-blames-the-clock.md) |
 | W230 | [A node that reaches the directory but no peer answers a blocked researcher](W230-node-without-peers-ignores-a-noted-block.md) |
 | W231 | [A USI with a placeholder for its collection takes a run's name out of the lab](W231-placeholder-usi-names-a-private-run.md) |
 | W232 | [`identify --variants` calls peptides of the background confident variants](W232-variants-ignore-the-background.md) |

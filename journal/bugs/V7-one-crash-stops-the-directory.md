@@ -1,26 +1,24 @@
 # V7: One crash stops a directory of three that has a replica down
 
-It is the rest of [K44](K44-one-restart-stops-the-directory.md), which an independent tester of the known issues found. It is open.
+It is fixed for a process that crashes. For a machine that crashes it is [an inherent limit](../../docs/reference/inherent-limits.md).
 
-## How it shows
+## How it showed
 
-One replica of three is down, and another is killed and starts again on its own disk. There is no receipt until the third returns, if only on an empty disk. Nothing is lost. Five replicas bear this.
+One replica of three was down, and another was killed and started again on its own disk. There was no receipt until the third returned. Nothing was lost.
 
-## Why it has no cure
+## Why a crashed machine has no cure
 
 Let A keep running, B restart and C be silent. A and B see the same in these two runs:
 
 1. C is dead. B crashes, and starts on its own disk.
 2. A is cut off. B and C elect a leader, and record a deposit that gets its receipt. Then C dies, the cut heals, and B starts on a copy of its disk from just before the cut.
 
-The second run has one old disk of three, so the receipt must hold. If A and B go on, they give its number to another file. So they must wait in both runs.
-Only a clock could tell the runs apart, if B's restart were quicker than any election, and we trust no clock.
+The second run has one old disk of three, so the receipt must hold. So they must wait in both runs. Five replicas bear this.
 
-## What could narrow it
+## Fix
 
-While B still runs, A and B could commit that C has lost its seat. The second run would then be impossible, since nothing could be committed without A. But the directory would then stop if either failed just as C came back from a cut, which it bears today.
-And a crash before that entry would remain. We have not built it.
+If only B's process has ended, its machine's memory tells the runs apart ([witnesses-for-restarts.md](../witnesses-for-restarts.md)).
 
-## Test
+## Tests
 
-The probe `one_crash_stops_the_directory` is expected to fail, and its control to pass.
+The probe `one_crash_stops_the_directory` failed before the fix. `directory/tests/witnesses.rs` has old and empty disks, reboots and moves, and `random_faults.rs` now runs each seed with witnesses too.

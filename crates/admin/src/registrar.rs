@@ -69,6 +69,12 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
     }
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Founding {
+    /// TOML has no number that is large enough.
+    era: String,
+}
+
 impl Registrar {
     /// A revoked replica could otherwise hand it a roster that lacks other revocations.
     async fn keep_hearing(self: Arc<Self>, endpoint: Endpoint) {
@@ -207,6 +213,10 @@ impl Registrar {
         );
         ensure!(!roster.revoked().covers(&identity), "{identity} has been revoked");
         let certificate = self.authority.sign(request, &identity, &stub.terms.hosts)?;
+        let certificate = match self.founding_era(lab.id, standing.is_member).await? {
+            Some(era) => directory::founding::add_to(&certificate, era),
+            None => certificate,
+        };
         self.directory.use_invitation(guest.serial, hash).await?;
         self.folder.note_issued(&identity, &stub.terms.hosts)?;
         // Only now is it a member: every answer would list an invited lab as missing.
@@ -224,6 +234,18 @@ impl Registrar {
         }
         self.note(["admit", &identity.name], vec![stub.terms.lab, identity.serial.to_string()]);
         Ok((certificate, era))
+    }
+
+    /// That of a lab which neither the directory, its keepers nor this folder knows is the present one.
+    async fn founding_era(&self, lab: LabId, is_member: bool) -> anyhow::Result<Option<Era>> {
+        let file = self.folder.record("foundings", lab.0);
+        if !is_member {
+            let era = self.directory.era().await?.number().to_string();
+            self.folder.write_toml(&file, &Founding { era })?;
+        }
+        // Without it the lab only waits for all its nodes.
+        let noted = crate::files::read_toml::<Founding>(&file).ok();
+        Ok(noted.and_then(|it| it.era.parse().ok()).map(Era::numbered))
     }
 
     fn note(&self, command: [&str; 2], subjects: Vec<String>) {

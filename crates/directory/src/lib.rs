@@ -9,6 +9,7 @@ mod client;
 mod era;
 mod era_ends;
 mod error;
+pub mod founding;
 #[doc(hidden)]
 pub mod fuzzing;
 mod glance;
@@ -62,7 +63,7 @@ pub use numbering::{Dispute, Numbering, Settlement, Side};
 pub use reading::Reading;
 pub use records::*;
 pub use registering::register_forever;
-pub use replica::{Replica, ReplicaConfig, ReplicaError};
+pub use replica::{Replica, ReplicaConfig, ReplicaError, WitnessFile};
 pub use replicas::{OwnAddresses, Replicas};
 pub use restoration::{MAX_DEPOSITS_AT_ONCE, Publication, Restoration};
 pub use revocation::{Exclusion, Revocation, SealedRevocation};

@@ -1,6 +1,7 @@
 //! The types that openraft is instantiated with.
 
 use openraft::alias;
+use serde::{Deserialize, Serialize};
 
 pub use crate::raft_ids::{Incarnation, LogId};
 use crate::state::{Command, Outcome};
@@ -16,6 +17,13 @@ pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, bytes::Bytes>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type Membership = openraft::Membership<Incarnation, openraft::EmptyNode>;
+
+/// All that Raft must not forget, since an entry's id stands for all earlier entries too.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub vote: Vote,
+    pub last: LogId,
+}
 
 /// Roughly an entry's encoded size.
 pub fn weight(entry: &Entry) -> usize {

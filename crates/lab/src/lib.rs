@@ -44,7 +44,7 @@ pub use crate::config::LabConfig;
 use crate::curators::context::{CuratorApi, Curators};
 use crate::driver::Driver;
 use crate::health::LabMonitor;
-use crate::machine::Boot;
+use crate::machine::{Boot, Event};
 use crate::replication::peer::Peer;
 use crate::replication::{budgets, notices};
 use crate::search_log::SearchLog;
@@ -87,6 +87,7 @@ pub async fn run(
         AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
     let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
+    directory::founding::era_of(endpoint.config()).inspect(|era| driver.send(Event::Founded(*era)));
     let (disk, asking) = (storage.clone(), directory.clone());
     tokio::spawn(async move { disk.old_machines.see_handover_through(&asking).await });
     tokio::spawn(unlisted_nodes::review_callers_forever(driver.clone(), directory.clone()));

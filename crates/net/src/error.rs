@@ -46,11 +46,18 @@ pub enum NetError {
 }
 
 impl NetError {
-    /// By this machine's clock, the peer's certificate has ended or has not begun.
-    pub fn is_out_of_date(&self) -> bool {
-        use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
-        let Self::Tls(rustls::Error::InvalidCertificate(why)) = self else { return false };
-        matches!(why, Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. })
+    /// How long ago the peer's certificate ended, by this machine's clock. It is negative for one that
+    /// has not begun.
+    pub fn seconds_out_of_date(&self) -> Option<i64> {
+        use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+        let Self::Tls(rustls::Error::InvalidCertificate(
+            ExpiredContext { time, not_after: limit }
+            | NotValidYetContext { time, not_before: limit },
+        )) = self
+        else {
+            return None;
+        };
+        Some(time.as_secs() as i64 - limit.as_secs() as i64)
     }
 
     pub(crate) fn file(path: &Path, problem: impl ToString) -> Self {

@@ -47,6 +47,8 @@ pub struct DirectoryConfig {
     pub listen: String,
     /// Where to serve `/healthz` and `/metrics`.
     pub status_listen: Option<String>,
+    /// A tmpfs in which it leaves word for its next process, if not `/dev/shm`. Empty for none.
+    pub witness_dir: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

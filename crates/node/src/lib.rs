@@ -10,6 +10,7 @@ mod level;
 mod lost_replicas;
 mod phase_metrics;
 mod replica;
+mod witness_file;
 
 use std::time::{Duration, Instant};
 

@@ -22,7 +22,8 @@ pub async fn run(
         listen: config.listen.clone(),
         ..ReplicaConfig::new(config.slot, node.directory.clone())
     };
-    let replica = Replica::open(replica, endpoint.clone(), &node.data_dir).await?;
+    let witness = crate::witness_file::open(node, config);
+    let replica = Replica::open(replica, endpoint.clone(), &node.data_dir, witness).await?;
     let reader = Arc::new(StatusReader(replica.status_reader()));
     net::http::serve_status(config.status_listen.as_deref(), &endpoint, reader).await?;
     Ok(replica.run(shutdown).await?)
@@ -33,7 +34,7 @@ struct StatusReader<Read>(Read);
 impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Monitored for StatusReader<Read> {
     fn problem(&self) -> Option<String> {
         let status = self.0();
-        (!status.phase.is_serving()).then_some(status.waiting_for)
+        (!status.phase.is_serving() || status.awaits_keepers()).then_some(status.waiting_for)
     }
 
     fn measure(&self, metrics: &mut Metrics) {

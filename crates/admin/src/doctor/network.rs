@@ -10,6 +10,8 @@ use node::config::LabConfig;
 
 use crate::diagnosis::{Finding, date, ending_certificate};
 
+const LONGEST_LAPSE_S: i64 = 90 * 86_400;
+
 pub(super) async fn check(
     directory: &Replicas,
     lab: &LabConfig,
@@ -34,14 +36,10 @@ pub(super) async fn check(
     let outcomes = join_all(tries).await;
     let errors = || outcomes.iter().filter_map(|(.., outcome)| outcome.as_ref().err());
 
-    // All the other machines' certificates do not end at once.
     let replicas = || outcomes.iter().filter(|it| it.0 == "directory").map(|(.., outcome)| outcome);
-    if replicas().all(Result::is_err) && errors().filter(|it| it.is_out_of_date()).count() > 1 {
-        let what = format!(
-            "this machine's clock says {}, and by that time the mesh's certificates are not valid",
-            date(unix_time(SystemTime::now()))
-        );
-        return vec![Finding::new(Cause::Clock, what)];
+    let overdue = Vec::from_iter(errors().filter_map(NetError::seconds_out_of_date));
+    if replicas().all(Result::is_err) && overdue.len() > 1 {
+        return vec![all_out_of_date(&overdue, unix_time(endpoint.expires()))];
     }
     let ending = ending_certificate(unix_time(endpoint.expires()));
     if !endpoint.is_valid() {
@@ -82,4 +80,24 @@ pub(super) async fn check(
         Finding::new(cause, format!("it cannot use {}: {what}", addresses.join(", ")))
     };
     by_cause.into_iter().map(finding).chain(ending).collect()
+}
+
+/// No other clock can be asked. But the certificates of a mesh's first nodes all end on one day, and
+/// nobody leaves those nodes running for long after that.
+fn all_out_of_date(overdue_s: &[i64], own_end: i64) -> Finding {
+    let now = unix_time(SystemTime::now());
+    let clock = format!("this machine's clock says {}", date(now));
+    let Some(lapsed_s) = overdue_s.iter().filter(|it| (0..LONGEST_LAPSE_S).contains(it)).min()
+    else {
+        let what = format!("{clock}, and by that time the mesh's certificates are not valid");
+        return Finding::new(Cause::Clock, what);
+    };
+    let own = if own_end < now { ", and this node's has ended too" } else { "" };
+    let what =
+        format!("the certificates of the mesh's own nodes ended at {}{own}", date(now - lapsed_s));
+    Finding::new(Cause::Certificate, what).advising(format!(
+        "The administrator runs `spectramesh admin certify` for each of them, and `admin invite \
+         --replace` for each lab's node whose certificate has ended. But {clock}, so if that is \
+         wrong, only set the clock."
+    ))
 }

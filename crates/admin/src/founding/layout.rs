@@ -82,7 +82,12 @@ impl Layout {
         let role = match node.job {
             Job::Directory => {
                 let slot = directory.iter().position(|it| *it == address).expect("it is a replica");
-                RoleConfig::Directory(DirectoryConfig { slot, listen, status_listen })
+                RoleConfig::Directory(DirectoryConfig {
+                    slot,
+                    listen,
+                    status_listen,
+                    witness_dir: None,
+                })
             }
             Job::Regional | Job::Leaf => RoleConfig::Aggregator(AggregatorConfig {
                 listen,

@@ -77,6 +77,11 @@ async fn a_stuck_directory_says_what_it_waits_for_and_the_operator_can_override_
     let mut operator = Operator::of_labs(1).await;
     operator.mesh.kill("directory-2");
     operator.mesh.kill("directory-1");
+    // As after a power cut, nothing proves its disk.
+    let config = operator.path("mesh/nodes/directory-1/node.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    let without_witness = "[role.directory]\nwitness_dir = \"\"";
+    std::fs::write(config, text.replace("[role.directory]", without_witness)).unwrap();
     operator.mesh.restart("directory-1").unwrap();
     let status = eventually(
         "it explains",

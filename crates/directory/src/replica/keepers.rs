@@ -139,7 +139,8 @@ impl Core {
         let names = Vec::from_iter(self.awaited_to_open(&heard)).join(", ");
         Some(format!(
             "half of the gateways and aggregators to hand over what they have saved; start more of \
-             {names}, or see `spectramesh admin recover --help`"
+             {names}, or if they are gone for good run `spectramesh admin recover --without-keepers \
+             --accept-data-loss`"
         ))
     }
 

@@ -9,7 +9,7 @@ use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
 use super::peers::{Lane, Newcomer, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
-use super::recovery::{Action, next_action};
+use super::recovery::{Action, Warrant, next_action};
 use super::rejoin::REJOIN_TIMEOUT;
 use super::{Core, RaftInstance, ReplicaError};
 use crate::{DirectoryError, Phase};
@@ -18,6 +18,8 @@ const PAUSE_WHEN_SERVING: Duration = Duration::from_millis(500);
 const PAUSE_OTHERWISE: Duration = Duration::from_millis(100);
 /// With every slot present, elections that take longer than this are stuck.
 const TIME_FOR_ELECTIONS: Duration = Duration::from_secs(8);
+/// Replicas that start together get this long, so that none is left out of their recovery.
+const TIME_FOR_ABSENT_SLOTS: Duration = Duration::from_secs(3);
 const OVERRIDE_LASTS: Duration = Duration::from_secs(30);
 const ABANDONED: &str = "the operator, since its disk has records that the other replicas lack. If they \
                          went back to a backup or gave this slot up, empty its `data_dir`, and start \
@@ -46,7 +48,7 @@ enum LogFate {
 impl Core {
     /// Returns only when the replica cannot go on.
     pub async fn run_membership(self: &Arc<Core>) -> ReplicaError {
-        let mut stuck_since = Instant::now();
+        let (mut stuck_since, mut short_since) = (Instant::now(), None);
         loop {
             if let Err(error) = self.check_running().await {
                 return error;
@@ -63,7 +65,7 @@ impl Core {
                 leader.is_none_or(|one| is_other_era(one.history.current));
             self.hand_over_if_out_of_reach(&peer_statuses).await;
             if let Some(leader) = leader {
-                stuck_since = Instant::now();
+                (stuck_since, short_since) = (Instant::now(), None);
                 self.notes().lost_slots = None;
                 if let Err(error) = self.join(&instance, leader).await {
                     return error;
@@ -78,14 +80,27 @@ impl Core {
                 if action != Action::AwaitElection || peer_statuses.iter().any(Option::is_none) {
                     stuck_since = Instant::now();
                 }
-                self.wait_for(describe(&action));
-                if matches!(action, Action::AwaitSlots(_))
-                    && let Err(error) = self.try_to_resume(&peer_statuses).await
-                {
-                    return error;
+                self.wait_for(describe(&action, peer_statuses.len()));
+                let mut recovery = None;
+                if let Action::AwaitSlots(absent) = &action {
+                    short_since.take_if(|_| 2 * absent.len() > peer_statuses.len());
+                    if let Err(error) = self.try_to_resume(&peer_statuses).await {
+                        return error;
+                    }
+                    if short_since.get_or_insert_with(Instant::now).elapsed()
+                        > TIME_FOR_ABSENT_SLOTS
+                    {
+                        let quorum = self.witnessed_quorum(&peer_statuses).await;
+                        recovery = quorum.map(|slots| (slots, Warrant::Witnesses));
+                    }
+                } else {
+                    short_since = None;
+                    if action == (Action::Recover { by: self.slot }) {
+                        recovery = Some((peer_statuses, Warrant::EverySlot));
+                    }
                 }
-                if action == (Action::Recover { by: self.slot })
-                    && let Err(error) = self.recover(&peer_statuses).await
+                if let Some((slots, warrant)) = recovery
+                    && let Err(error) = self.recover(&slots, warrant).await
                 {
                     tracing::info!(%error, "recovery will be tried again");
                 }
@@ -169,6 +184,7 @@ impl Core {
         let _alone = self.restart_lock.lock().await;
         if self.instance().id == old.id {
             let _ = old.raft.shutdown().await;
+            self.log.witness().disown()?;
             if log == LogFate::Dropped {
                 tracing::warn!("dropping a log that the other replicas have given up");
                 let applied = self.settled().applied;
@@ -196,19 +212,24 @@ impl Core {
     }
 }
 
-fn describe(action: &Action) -> String {
+fn describe(action: &Action, count: usize) -> String {
     match action {
         Action::AwaitElection => "an election".into(),
+        Action::AwaitSlots(slots) if 2 * slots.len() > count => format!(
+            "slots {slots:?}, since too few members are left to elect a leader; start them, if only \
+             on empty disks"
+        ),
         Action::AwaitSlots(slots) => format!(
             "slots {slots:?}, since too few members are left to elect a leader; start them, or if \
-             they are gone for good see `spectramesh admin recover --help`"
+             they are gone for good run `spectramesh admin recover {}--accept-data-loss`",
+            String::from_iter(slots.iter().map(|slot| format!("--without {slot} ")))
         ),
         Action::Refuse => "the operator, since a majority of the disks are empty; restore them, \
-                            or see `spectramesh admin recover --help`"
+                            or run `spectramesh admin recover --accept-data-loss`"
             .into(),
         Action::AwaitWholeLog => "the operator, since the best disk's log does not follow its \
-                                  snapshot or is damaged; restore another backup, or see \
-                                  `spectramesh admin recover --help`"
+                                  snapshot or is damaged; restore another backup, or run \
+                                  `spectramesh admin recover --accept-data-loss`"
             .into(),
         Action::Undecided => "the operator, since the disks hold different histories, from before \
                               and after a restore; empty those from before it"

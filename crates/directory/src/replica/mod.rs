@@ -31,6 +31,7 @@ mod service;
 mod signed_notices;
 mod volumes;
 mod vouching;
+mod witnessed_recovery;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -98,6 +99,14 @@ impl ReplicaConfig {
     }
 }
 
+/// Where a replica leaves word for its next process.
+pub struct WitnessFile {
+    /// It must lie in memory, belong to this slot of this mesh, and be open in no other process.
+    pub file: std::fs::File,
+    /// Whether it will still be there after a stop that happens now. A wrong guess loses nothing.
+    pub outlasts_a_stop: fn() -> bool,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ReplicaError {
     #[error("a directory has 3 or 5 replicas (or 1, to try things), and `slot` counts them from 0")]
@@ -116,10 +125,12 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// Without a `witness` it trusts its disk only on another replica's word.
     pub async fn open(
         config: ReplicaConfig,
         endpoint: Endpoint,
         data_dir: &Path,
+        witness: Option<WitnessFile>,
     ) -> Result<Replica, ReplicaError> {
         if ![1, 3, 5].contains(&config.slots) || config.slot >= config.slots {
             return Err(ReplicaError::Layout);
@@ -127,6 +138,10 @@ impl Replica {
         let folder = data_dir.to_owned();
         let opened = tokio::task::spawn_blocking(move || storage::open(&folder)).await;
         let (log, machine) = opened.map_err(std::io::Error::other)??;
+        let outlasts_a_stop = witness.as_ref().map(|it| it.outlasts_a_stop);
+        if let Some(WitnessFile { file, .. }) = witness {
+            log.witness().consult(file, log.end().filter(|_| !log.was_dropped()))?;
+        }
         let listing = machine.clone();
         let volumes = Volumes::new(storage::blocking(move || listing.missing_volumes()).await?);
         let revoked_on_disk = machine.read().state.shut_out_after(log.commands());
@@ -142,6 +157,7 @@ impl Replica {
         let id = Incarnation::fresh(config.slot);
         #[cfg(test)]
         let id = crate::tests::trusting::identity_from_disk(data_dir).unwrap_or(id);
+        log.witness().begin_with(id);
         let instance = RaftInstance::begin(id, raft_config, &network, &log, &machine).await?;
         let core = Core {
             slot: config.slot,
@@ -167,7 +183,7 @@ impl Replica {
             current_as_of: Mutex::new(Instant::now().into()),
             folder: data_dir.to_owned(),
             disk: Default::default(),
-            farewells: resuming::Farewells::new(id),
+            farewells: resuming::Farewells::new(id, outlasts_a_stop),
         };
         Ok(Replica { core: Arc::new(core), listener })
     }
@@ -343,6 +359,7 @@ impl Core {
 
     async fn start_instance(&self, id: Incarnation, era: Option<Era>) -> Result<(), ReplicaError> {
         let config = self.instance().raft.config().clone();
+        self.log.witness().go_on_as(id)?;
         let next = RaftInstance::begin(id, config, &self.network, &self.log, &self.machine).await?;
         era.inspect(|era| _ = next.era.set(*era));
         *self.instance.lock().expect("cloning does not panic") = next;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use openraft::raft::AppendError;
 
 use super::peers::{PeerReply, PeerRequest, PeerResponse, RaftMessage};
+use super::recovery::Warrant;
 use super::{Core, RaftInstance};
 use crate::DirectoryError;
 use crate::raft::{Incarnation, Snapshot};
@@ -14,7 +15,13 @@ impl Core {
         match request {
             PeerRequest::Raft(target, message) => self.deliver(target, message).await,
             PeerRequest::PeerStatus => Ok(PeerReply::PeerStatus(self.peer_status())),
-            PeerRequest::Prepare(promise) => self.promise(promise).await.map(PeerReply::Promised),
+            PeerRequest::Prepare(promise) => {
+                self.promise(promise, Warrant::EverySlot).await.map(PeerReply::Promised)
+            }
+            PeerRequest::PrepareWitnessed(promise) => {
+                self.promise(promise, Warrant::Witnesses).await.map(PeerReply::Promised)
+            }
+            PeerRequest::StandsFor => Ok(PeerReply::Names(self.stands_for())),
             PeerRequest::Admit(newcomer) => self.admit(newcomer).await,
             PeerRequest::Volume(id) => {
                 Ok(PeerReply::Volume(self.own_volume(id).await.map(|volume| volume.to_vec())))
@@ -67,6 +74,7 @@ impl Core {
                 let Some(snapshot) = self.complete_snapshot(transfer).await? else {
                     return Ok(PeerReply::StillFetching);
                 };
+                self.log.witness().require(meta.last_log_id).map_err(stopped)?;
                 let installed = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
                 PeerReply::Installed(installed.await.map_err(stopped)?.vote)
             }

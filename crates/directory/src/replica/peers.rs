@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::history::{History, Settled};
 use crate::keepers::{Awaited, KeeperCall};
-use crate::raft::{Incarnation, LogId, SnapshotMeta, Types, Vote};
+use crate::raft::{Incarnation, LogEnd, LogId, SnapshotMeta, Types, Vote};
 use crate::state::{Command, VolumeId};
 use crate::storage::Checkpoints;
 use crate::{Cursor, DirectoryError, Era, OwnAddresses, RecordedDeposit, ReplicaConfig};
@@ -51,6 +51,9 @@ pub enum PeerRequest {
     Keepers(KeeperCall),
     /// To any replica.
     LastCutOff,
+    /// For a witnessed recovery, since level 17.
+    StandsFor,
+    PrepareWitnessed(Prepare),
 }
 
 /// Where a replica is, and where those are that answer its calls now. It passes on nothing older, so
@@ -99,6 +102,7 @@ pub enum PeerReply {
     Awaited(Awaited),
     /// See [`Log::last_cut_off`](crate::storage::Log::last_cut_off).
     LastCutOff(Option<LogId>),
+    Names(Vec<Incarnation>),
 }
 
 /// What a replica tells the others about itself.
@@ -157,13 +161,6 @@ pub struct Farewell {
     pub id: Incarnation,
     pub era: Era,
     pub end: LogEnd,
-}
-
-/// All that Raft must not forget, since an entry's id stands for all earlier entries too.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct LogEnd {
-    pub vote: Vote,
-    pub last: LogId,
 }
 
 pub type PeerResponse = Result<PeerReply, DirectoryError>;

@@ -43,6 +43,15 @@ pub enum Action {
     },
 }
 
+/// Why a recovery may take the slots that pledge for enough.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Warrant {
+    /// They are all, or the operator has given up the rest. Some may have old disks.
+    EverySlot,
+    /// None of them has [forgotten anything](super::witnessed_recovery).
+    Witnesses,
+}
+
 /// `lost_slots` is the operator's override. `elections_failed` says that Raft has had its time.
 pub fn next_action(
     peer_statuses: &[Option<PeerStatus>],
@@ -140,6 +149,7 @@ impl Core {
     pub async fn recover(
         self: &Arc<Core>,
         peer_statuses: &[Option<PeerStatus>],
+        warrant: Warrant,
     ) -> Result<(), DirectoryError> {
         let present = || peer_statuses.iter().flatten();
         let term = present().map(|one| one.term).max().unwrap_or(0) + 1;
@@ -148,7 +158,10 @@ impl Core {
 
         let promises = present().map(|one| async move {
             let prepare = Prepare { from: one.id, vote, last_log: one.last_log, era };
-            let request = PeerRequest::Prepare(prepare);
+            let request = match warrant {
+                Warrant::EverySlot => PeerRequest::Prepare(prepare),
+                Warrant::Witnesses => PeerRequest::PrepareWitnessed(prepare),
+            };
             match self.ask(one.id.slot(), Lane::Control, &request, PREPARE_TIMEOUT).await? {
                 PeerReply::Promised(id) => Ok(id),
                 _ => Err(DirectoryError::unavailable("a pledge was not answered")),
@@ -192,7 +205,11 @@ impl Core {
         };
         let appended = instance.raft.append_entries(append).await;
         appended.map_err(DirectoryError::unavailable)?.map_err(DirectoryError::unavailable)?;
-        tracing::info!(term, "every slot has pledged; the directory starts from this log");
+        tracing::info!(
+            term,
+            slots = promised.len(),
+            "enough slots have pledged; the directory starts from this log"
+        );
         instance.raft.trigger().elect(false).await.map_err(DirectoryError::unavailable)
     }
 
@@ -201,14 +218,19 @@ impl Core {
     pub async fn promise(
         self: &Arc<Core>,
         promise: Prepare,
+        warrant: Warrant,
     ) -> Result<Incarnation, DirectoryError> {
         // In a task of its own: a caller that hangs up must not leave the slot between two instances.
         let core = self.clone();
-        let restarted = tokio::spawn(async move { core.restart(promise).await });
+        let restarted = tokio::spawn(async move { core.restart(promise, warrant).await });
         restarted.await.map_err(DirectoryError::unavailable)?
     }
 
-    async fn restart(&self, promise: Prepare) -> Result<Incarnation, DirectoryError> {
+    async fn restart(
+        &self,
+        promise: Prepare,
+        warrant: Warrant,
+    ) -> Result<Incarnation, DirectoryError> {
         let _alone = self.restart_lock.lock().await;
         let outranks_us = || {
             self.log.term() < promise.vote.leader_id.term
@@ -224,6 +246,10 @@ impl Core {
         let _ = old.raft.shutdown().await;
         // Only now has the log stopped moving.
         let granted = outranks_us();
+        // The new members may then go on without this slot, and without any that keeps an old name.
+        if granted && warrant == Warrant::EverySlot {
+            self.log.witness().disown().map_err(DirectoryError::unavailable)?;
+        }
         if granted {
             self.log.clone().save_vote(&promise.vote).await.map_err(DirectoryError::unavailable)?;
         }

@@ -19,7 +19,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::file;
 use super::spare::{Spare, SpareRoom};
-use crate::raft::{Entry, LeaderId, LogId, Types, Vote, weight};
+use super::volatile_witness::VolatileWitness;
+use crate::raft::{Entry, LeaderId, LogEnd, LogId, Types, Vote, weight};
 use crate::state::Command;
 
 /// The most that one replication message carries.
@@ -85,6 +86,14 @@ impl RaftLogState {
         self.dropped.is_some() || !self.cut_off.is_empty()
     }
 
+    fn last_log_id(&self) -> Option<LogId> {
+        self.entries.values().next_back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    fn end(&self) -> Option<LogEnd> {
+        Some(LogEnd { vote: self.vote?, last: self.last_log_id()? })
+    }
+
     fn in_file(&self) -> impl DoubleEndedIterator<Item = &Arc<Entry>> {
         self.spare.entries.iter().chain(self.entries.values())
     }
@@ -101,6 +110,8 @@ struct Job {
     records: Vec<Record>,
     /// The records and then these bytes replace the file's, and do not follow them.
     rewrite: Option<Vec<u8>>,
+    /// Where the log ends afterwards.
+    end: Option<LogEnd>,
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -108,6 +119,7 @@ struct Job {
 pub struct Log {
     contents: Arc<Mutex<RaftLogState>>,
     jobs: mpsc::Sender<Job>,
+    witness: Arc<VolatileWitness>,
 }
 
 impl Log {
@@ -152,8 +164,7 @@ impl Log {
             contents.begin_after(snapshot);
         }
         // A lost vote must not leave the term below the log's.
-        let last = contents.entries.values().last().map(|entry| entry.log_id).or(contents.purged);
-        if let Some(leader_id) = last.map(|last| last.leader_id)
+        if let Some(leader_id) = contents.last_log_id().map(|last| last.leader_id)
             && contents.vote.is_none_or(|vote| vote.leader_id < leader_id)
         {
             contents.vote = Some(Vote { leader_id, committed: false });
@@ -161,9 +172,19 @@ impl Log {
 
         let file = file::replace_with_records(path, &contents.records(), &contents.cut_off)?;
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
-        let writer = Writer { path: path.to_owned(), file, _lock: lock };
+        let witness = Arc::<VolatileWitness>::default();
+        let writer = Writer { path: path.to_owned(), file, witness: witness.clone(), _lock: lock };
         std::thread::Builder::new().name("directory-log".into()).spawn(|| writer.run(queue))?;
-        Ok(Log { contents: Arc::new(Mutex::new(contents)), jobs })
+        Ok(Log { contents: Arc::new(Mutex::new(contents)), jobs, witness })
+    }
+
+    /// It hears of every write.
+    pub fn witness(&self) -> &VolatileWitness {
+        &self.witness
+    }
+
+    pub fn end(&self) -> Option<LogEnd> {
+        self.contents().end()
     }
 
     pub fn make_room_for_spare_entries(&self, room: SpareRoom) {
@@ -181,8 +202,7 @@ impl Log {
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
-        let contents = self.contents();
-        contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
+        self.contents().last_log_id()
     }
 
     /// The last entry of the file that is not among the newest so many `bytes`.
@@ -271,7 +291,7 @@ impl Log {
             // Even if no entry changed: the file may hold one that was since overruled.
             let done = Box::new(|result| drop(done.send(result)));
             let rewrite = Some(contents.cut_off.clone());
-            slot.send(Job { records: contents.records(), rewrite, done });
+            slot.send(Job { records: contents.records(), rewrite, end: contents.end(), done });
         }
         written.await.map_err(|_| writer_stopped())?
     }
@@ -299,7 +319,7 @@ impl Log {
         if has_gap || matches!(records[..], [Record::Purge(_)]) {
             (records, rewrite) = (contents.records(), Some(contents.cut_off.clone()));
         }
-        slot.send(Job { records, rewrite, done: Box::new(done) });
+        slot.send(Job { records, rewrite, end: contents.end(), done: Box::new(done) });
         Ok(())
     }
 
@@ -323,6 +343,7 @@ fn encode(records: &[Record]) -> Vec<u8> {
 struct Writer {
     path: PathBuf,
     file: File,
+    witness: Arc<VolatileWitness>,
     _lock: Arc<File>,
 }
 
@@ -344,6 +365,7 @@ impl Writer {
     }
 
     fn write(&mut self, jobs: &[Job]) -> io::Result<()> {
+        self.witness.expect(jobs.iter().filter_map(|job| job.end))?;
         for job in jobs {
             if let Some(tail) = &job.rewrite {
                 self.file = file::replace_with_records(&self.path, &job.records, tail)?;
@@ -351,7 +373,8 @@ impl Writer {
                 self.file.write_all(&encode(&job.records))?;
             }
         }
-        self.file.sync_data()
+        self.file.sync_data()?;
+        self.witness.confirm(jobs.last().and_then(|job| job.end))
     }
 }
 

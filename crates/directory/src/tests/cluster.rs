@@ -66,6 +66,9 @@ pub struct Cluster {
     pub head_start: Duration,
     /// The highest level that each slot supports, from its next boot.
     pub newest: Vec<u16>,
+    /// The machine of each slot's next boot, which has a witness of its own. Machine 0 has none.
+    pub machines: Vec<u32>,
+    pub outlasts_a_stop: fn() -> bool,
 }
 
 impl Cluster {
@@ -98,6 +101,8 @@ impl Cluster {
             processes: (0..slots).map(|_| None).collect(),
             snapshot_every,
             newest,
+            machines: vec![0; slots],
+            outlasts_a_stop: || true,
             head_start: ReplicaConfig::new(0, Vec::new()).head_start,
         };
         for slot in 0..slots {
@@ -128,7 +133,14 @@ impl Cluster {
         let endpoint = self.endpoint(&Identity::node(Role::Directory, format!("directory-{slot}")));
         let endpoint = with_newest(self.newest[slot], &endpoint);
         let data_dir = self.data_dir(slot);
-        let opened = runtime.spawn(async move { Replica::open(config, endpoint, &data_dir).await });
+        let witness = (self.machines[slot] > 0).then(|| {
+            let path = self.folder.path().join(format!("witness-{slot}-{}", self.machines[slot]));
+            let mut options = fs::File::options();
+            let file = options.read(true).write(true).create(true).open(path).unwrap();
+            WitnessFile { file, outlasts_a_stop: self.outlasts_a_stop }
+        });
+        let opened =
+            runtime.spawn(async move { Replica::open(config, endpoint, &data_dir, witness).await });
         let replica = opened.await.unwrap().unwrap();
         let (status, id) = (Box::new(replica.status_reader()), Box::new(replica.id_reader()));
         let (purged, change) =
@@ -140,6 +152,13 @@ impl Cluster {
         });
         self.processes[slot] =
             Some(Process { runtime, stop, status, id, purged, change, interrupt });
+    }
+
+    /// Restarts every replica on a machine that keeps a witness.
+    pub async fn give_witnesses(&mut self) {
+        self.machines.fill(1);
+        self.restart(&Vec::from_iter(self.slots().map(|slot| (slot, None)))).await;
+        self.healed().await;
     }
 
     /// Without warning, and waits until nothing more can reach the disk.

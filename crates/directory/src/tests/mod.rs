@@ -34,3 +34,4 @@ mod slow_links;
 mod tails;
 pub mod trusting;
 mod uncommitted_tails;
+mod witnesses;

@@ -30,10 +30,15 @@ async fn deposit_until_stopped(lab: DirectoryClient, stop: watch::Receiver<bool>
     count
 }
 
-async fn run(seed: u64) {
+/// With `witnesses`, a replica may also go back to an earlier machine, and stays down more often.
+async fn run(seed: u64, witnesses: bool) {
     let mut random = StdRng::seed_from_u64(seed);
     let slots = if seed % 3 == 2 { 5 } else { 3 };
     let mut cluster = Cluster::start(slots, 50).await;
+    let mut further = witnesses.then(|| StdRng::seed_from_u64(!seed));
+    if witnesses {
+        cluster.give_witnesses().await;
+    }
     let admin = cluster.admin();
     persist(|| admin.add_labs((0..LABS).map(new_lab).collect())).await;
     let stop = watch::Sender::new(false);
@@ -49,7 +54,24 @@ async fn run(seed: u64) {
             (random.random_range(0..10), old_disks[slot].choose(&mut random).unwrap().clone());
         let (damaged_at, pause) = (random.random::<u32>() as usize, random.random_range(0..10));
         old_disks[slot].push(cluster.copy_disk(slot));
+        let mut is_left_down = false;
+        if let Some(random) = &mut further {
+            is_left_down = random.random_bool(0.7);
+            if random.random_bool(0.15) {
+                cluster.machines[slot] = random.random_range(1..4);
+            }
+        }
         match action {
+            3 if is_left_down => {
+                for each in 0..slots {
+                    cluster.kill(each).await;
+                }
+                for each in (0..slots).filter(|each| *each != slot) {
+                    cluster.boot(each).await;
+                }
+                // Long enough for them to go on without it, or to be in the middle of that.
+                sleep(Duration::from_millis(2900)).await;
+            }
             0 => cluster.kill(slot).await,
             1 => cluster.isolate(&[slot]),
             2 => cluster.isolate(&[]),
@@ -109,7 +131,8 @@ pub fn seeds() -> Vec<u64> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_acknowledged_deposit_is_lost_and_no_read_is_stale() {
-    for some in seeds().chunks(12) {
-        futures::future::join_all(some.iter().copied().map(run)).await;
+    for some in seeds().chunks(6) {
+        let runs = some.iter().flat_map(|&seed| [run(seed, false), run(seed, true)]);
+        futures::future::join_all(runs).await;
     }
 }

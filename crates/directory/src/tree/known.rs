@@ -72,7 +72,7 @@ impl Tree {
         let path = data_dir.join(FILE);
         let (saved, bytes) = Saved::read(&path);
         let replicas = saved.replicas_beside(directory);
-        let (learnt, plan) = (saved.aggregators, Plan::new(Instant::now()));
+        let (learnt, plan) = (saved.aggregators, Plan::new(Vec::new(), Instant::now()));
         let state = Mutex::new(State {
             learnt,
             plan,
@@ -115,7 +115,7 @@ impl Tree {
         if heard_by.is_some_and(|heard_by| plan.hear(heard_by, now)) || has_learnt {
             self.changed.notify_one();
         }
-        if has_learnt {
+        if plan.note_heard(&mut learnt.last_heard) || has_learnt {
             self.unsaved.notify_one();
         }
     }

@@ -13,6 +13,8 @@ use super::ranking::{Candidate, Class};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Many nodes may be starting at once.
 const PATIENCE_AT_THE_START: Duration = Duration::from_secs(6);
+/// A node that has no link by then also dials those that worked before it restarted.
+const PATIENCE_WITHOUT_A_LINK: Duration = Duration::from_millis(500);
 /// The directory's word may be over a second old, so it must say twice that a link is not heard.
 const DOUBT_LASTS: Duration = Duration::from_millis(2500);
 /// Then the connection is replaced, since it may work in one direction only.
@@ -31,6 +33,8 @@ pub(super) struct Plan {
     started: Instant,
     /// Until then, a link at home may come up without help.
     stays_home_until: Instant,
+    /// The keys of the links that worked before the start, until it has fallen back on them.
+    earlier: Vec<String>,
 }
 
 pub(super) struct Link {
@@ -64,8 +68,9 @@ impl Link {
 }
 
 impl Plan {
-    pub fn new(now: Instant) -> Plan {
+    pub fn new(earlier: Vec<String>, now: Instant) -> Plan {
         Plan {
+            earlier,
             links: BTreeMap::new(),
             last_replaced: None,
             started: now,
@@ -116,6 +121,13 @@ impl Plan {
         is_news || self.links.len() < before
     }
 
+    /// Notes the links that are known to work, if there are any, and says whether that is news.
+    pub fn note_heard(&self, keys: &mut Vec<String>) -> bool {
+        let heard = self.links.iter().filter(|(_, link)| link.word() == Some(Word::Heard));
+        let heard = Vec::from_iter(heard.map(|(key, _)| key.clone()));
+        !heard.is_empty() && std::mem::replace(keys, heard) != *keys
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.links.values().any(|link| matches!(link.word(), Some(Word::Doubted(_))))
     }
@@ -155,6 +167,15 @@ impl Plan {
             self.links.extend(link.map(|link| (candidate.key.clone(), link)));
         }
 
+        if now >= self.started + PATIENCE_WITHOUT_A_LINK {
+            let earlier = std::mem::take(&mut self.earlier);
+            if !self.links.values().any(Link::works) {
+                ranked
+                    .iter()
+                    .filter(|it| earlier.contains(&it.key))
+                    .for_each(|it| self.add(it, now));
+            }
+        }
         let is_stranded = self.is_stranded(ranked, now);
         let class = |class| ranked.iter().filter(move |it| it.class == class);
         let mut heard = self.fill(class(Class::Home), wanted, true, now);
@@ -178,9 +199,26 @@ impl Plan {
         let times =
             self.links.values().map(|it| it.spare_since.map_or(it.hopeful_until, |at| at + LINGER));
         times
-            .chain([self.stays_home_until, self.started + PATIENCE])
+            .chain([
+                self.stays_home_until,
+                self.started + PATIENCE,
+                self.started + PATIENCE_WITHOUT_A_LINK,
+            ])
             .filter(|&time| time > now)
             .min()
+    }
+
+    fn add(&mut self, candidate: &Candidate, now: Instant) {
+        let hopeful_until = (now + PATIENCE).max(self.started + PATIENCE_AT_THE_START);
+        let new = || Link {
+            candidate: candidate.clone(),
+            cost: 0,
+            hearsay: Hearsay::default(),
+            up: None,
+            hopeful_until,
+            spare_since: None,
+        };
+        self.links.entry(candidate.key.clone()).or_insert_with(new);
     }
 
     /// Goes down one class. Returns how many of its links are known to work.
@@ -195,16 +233,7 @@ impl Plan {
         for candidate in class {
             let is_open = candidate.is_listed || !awaits_a_name && unheard < MOST_UNHEARD;
             if may_add && is_open && hopeful < wanted {
-                let hopeful_until = (now + PATIENCE).max(self.started + PATIENCE_AT_THE_START);
-                let new = || Link {
-                    candidate: candidate.clone(),
-                    cost: 0,
-                    hearsay: Hearsay::default(),
-                    up: None,
-                    hopeful_until,
-                    spare_since: None,
-                };
-                self.links.entry(candidate.key.clone()).or_insert_with(new);
+                self.add(candidate, now);
             }
             let Some(link) = self.links.get_mut(&candidate.key) else { continue };
             link.spare_since = (heard >= wanted).then(|| link.spare_since.unwrap_or(now));

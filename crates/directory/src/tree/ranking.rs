@@ -55,8 +55,9 @@ pub(super) struct Learnt {
     #[serde(skip)]
     pub silent: BTreeMap<String, Instant>,
     /// The other regions that answered soonest when the node last needed one, the nearest first.
-    #[serde(skip)]
     pub near: Vec<String>,
+    /// The keys of the links that were last known to work.
+    pub last_heard: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -51,7 +51,7 @@ impl World {
             name: format!("lab-{n}"),
             wishes: wishes.clone(),
             learnt: Learnt::default(),
-            plan: Plan::new(now),
+            plan: Plan::new(Vec::new(), now),
         };
         let (labs, registry) = ((0..labs).map(lab).collect(), Some(Registry::default()));
         let mut world = World { now, steps: 0, leaves: BTreeMap::new(), labs, registry };
@@ -108,6 +108,7 @@ impl World {
                 let news = registry.news(&(None, name.clone()), &query, now);
                 news.chart.inspect(|chart| learnt.take_chart(&chart.stations, now));
                 news.heard_by.inspect(|heard_by| _ = plan.hear(heard_by, now));
+                plan.note_heard(&mut learnt.last_heard);
                 news.better_leaves.inspect(|better| _ = learnt.move_to(better, wishes));
             }
             plan.review(&learnt.rank(wishes, name, |key| plan.is_up(key)), wishes.wanted(), now);
@@ -120,6 +121,17 @@ impl World {
             }
         }
         self.registry = registry;
+    }
+}
+
+#[test]
+fn a_lab_that_restarts_goes_back_to_the_leaves_that_worked() {
+    for (leaves, expected) in [("a0 a1 a2 a3", "a2 a3"), ("a0 a1 b0 b1", "b0 b1")] {
+        let mut world = World::new(leaves, 1);
+        assert_eq!(world.after("a0 a1", Leaf::Dead, 20), names(expected));
+        world.labs[0].plan = Plan::new(world.labs[0].learnt.last_heard.clone(), world.now);
+        assert_eq!(world.after("", Leaf::Well, 1), names(expected));
+        assert_eq!(world.after("a0 a1", Leaf::Well, 15), names("a0 a1"));
     }
 }
 

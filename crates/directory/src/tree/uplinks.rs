@@ -22,7 +22,8 @@ const HANDSHAKES: usize = 3;
 /// Keeps the node linked to the aggregators that it needs. Dropping it closes them all.
 pub async fn keep_linked(tree: Arc<Tree>, endpoint: Endpoint, parents: impl Parents) {
     endpoint.released().await;
-    tree.state().plan = Plan::new(Instant::now());
+    let earlier = tree.state().learnt.last_heard.clone();
+    tree.state().plan = Plan::new(earlier, Instant::now());
     let (parents, mut handles) = (Arc::new(parents), BTreeMap::<String, Handle>::new());
     // A lab's nodes draw the same lots, so that one leaf can share the work among them.
     let own = endpoint.identity();

@@ -214,6 +214,7 @@ impl LabMachine {
                 services.loss_marks.on_read(&losses, inventory.ledger_mut());
                 reconciler.losses = losses;
             }
+            Event::Founded(era) => reconciler.founded_in = Some(era),
             Event::LeaseWanted => peers.want_word(),
             Event::CheckedIn { era, withdrawn, retired, has_left, bars: count } => {
                 if reconciler.has_read() && !has_left {

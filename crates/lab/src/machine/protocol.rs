@@ -110,6 +110,8 @@ pub enum Event {
     Losses(Losses),
     /// A search waits for word from the peers that is newer than all they have said so far.
     LeaseWanted,
+    /// The registrar [first admitted](directory::founding) the lab in this era.
+    Founded(Era),
     /// What the directory said of this lab when the node checked in.
     CheckedIn {
         era: Era,

@@ -6,9 +6,10 @@
 //! contexts. From then on it knows all that it has ever saved, whatever its disk had.
 //!
 //! - All nodes but one include one of any two. So they will do if each of them has caught up.
+//! - They will also do for a lab that was founded in this era, since it has never been told that anything is safe.
 //! - Otherwise all must be heard. Nothing is then lost while one disk has it.
 //!
-//! A node whose key is revoked can never be heard, so the second rule does without it.
+//! A node whose key is revoked can never be heard, so the last rule does without it.
 //!
 //! An emptied node takes the records of whichever peer it meets first. So two nodes that agree may
 //! be wrong, and they give way to a third whose record [outranks](Claim::outranks) theirs.
@@ -30,11 +31,11 @@ pub struct Quorum {
 }
 
 impl Quorum {
-    pub fn may_confirm(&self) -> bool {
+    pub fn may_confirm(&self, is_new: bool) -> bool {
         let all_but_one = self.peers.saturating_sub(1);
-        let are_all_heard = self.heard + self.revoked >= self.peers
+        let are_enough_heard = self.heard + self.revoked.max(is_new.into()) >= self.peers
             && self.agreeing >= all_but_one.max(self.peers.min(1));
-        are_all_heard || self.have_enough_caught_up()
+        are_enough_heard || self.have_enough_caught_up()
     }
 
     pub fn have_enough_caught_up(&self) -> bool {

@@ -141,6 +141,7 @@ impl<'a> Setup<'a> {
             Duty::Directory { slot } => (
                 Identity::node(Role::Directory, &node.name),
                 RoleConfig::Directory(DirectoryConfig {
+                    witness_dir: None,
                     slot: slot as usize,
                     listen,
                     status_listen,

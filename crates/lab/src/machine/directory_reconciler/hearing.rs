@@ -60,7 +60,8 @@ impl DirectoryReconciler {
             }
             let reason = "another of the lab's nodes has later records";
             self.fail(DirectoryError::Unavailable(reason.into()), turn);
-        } else if peers.quorum(ticket, has_caught_up).may_confirm() {
+        } else if peers.quorum(ticket, has_caught_up).may_confirm(self.founded_in == Some(page.era))
+        {
             let mut page = std::mem::take(page);
             self.vouching.on_heard(peers.quorum(ticket, has_caught_up).have_enough_caught_up());
             let has_no_receipt = |it: &Dispute| {

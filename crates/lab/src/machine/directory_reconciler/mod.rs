@@ -114,6 +114,7 @@ pub struct DirectoryReconciler {
     /// The deposits of the tip with which the node started.
     tip: Option<History>,
     peers: usize,
+    pub founded_in: Option<Era>,
     pub vouching: Vouching,
 }
 
