@@ -3,6 +3,7 @@
 mod edges;
 mod exactness;
 mod extremes;
+mod families;
 mod fixture;
 mod hostile;
 mod likely_labs;
