@@ -16,6 +16,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [corrected-readers.md](corrected-readers.md) | How a reader can be corrected without changing, doubling or reviving a deposit |
 | [fifth-revision.md](fifth-revision.md) | Giving a library's entries their peptides' m/z, reading Parquet, and still restoring what 0.4.0 read |
 | [readers-between-levels.md](readers-between-levels.md) | Correcting the readers with no new revision, and still restoring what 0.3.0 read |
+| [a-million-schedules.md](a-million-schedules.md) | The schedules of replacements send the real request. What they cost, and what they found |
 | [only-a-whole-replacement-takes-over.md](only-a-whole-replacement-takes-over.md) | A replacement that is lost or retired before it is published leaves the old deposit whole |
 | [one-entry-replaces.md](one-entry-replaces.md) | The record decides a replacement, and withdraws the old deposit as it is published. It replaces the entry below |
 | [lines.md](lines.md) | How a replacement finished by itself in 0.4.0 |

@@ -36,7 +36,7 @@ A correction outranks the predecessor's version only until that is withdrawn. No
 ## How a record says that it decides
 
 Old records must not withdraw anything by themselves, since 0.3.0 let a mistyped number name another run, and 0.4.0 numbered the replacement of a deposit that had been kept. A provenance can get no new field.
-So a new record names its predecessor by a hash of the digest, where an old one has the digest's start. That also ends the trouble with clients that choose digests which begin alike. The last two bytes count how often the predecessor's replacements had been called off.
+So a new record names its predecessor by a hash of the digest, where an old one has the digest's start. That also ends the trouble with clients that choose digests which begin alike. The last two bytes count how often the predecessor's replacements had been called off, and [those of revivals apart](bugs/W243-withdrawal-misses-a-keeping.md).
 
 The step that publishes and withdraws is a restoration without records. It needed no new entry: from level 17, a restoration makes one revision.
 

@@ -31,6 +31,7 @@ The cost is that later deposits get no receipt while the replacement is lost, si
 |---|---|
 | A node went by its tip only if its ledger had those records at the start | An old disk beside a good tip held back a replacement that had a receipt: 1 of 6,000 schedules. It now looks again when it has the directory's records |
 | Any predecessor that was not withdrawn held a replacement back | A damaged ledger had lost only that line, and the lab published the retirement without the replacement: 1 of 20,000 |
+| A replacement was held back although a later one had taken over | The lab published that one's withdrawal alone: 1 of 90,000. Nothing is now held back below it |
 
 If the directory and all of a lab's machines go back to just before the publication, and the file is lost too, the node sees what it sees after a power cut. It then holds back receipts that it cannot know of. That is [K56](bugs/K56-loss-that-no-gateway-saw.md).
 

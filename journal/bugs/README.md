@@ -13,8 +13,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
+| W247 | [A few schedules with restores still double or revive a run](W247-rare-schedules-give-wrong-answers.md) |
 | W131 | [A few schedules with replacements do not end at rest](W131-rare-schedules-do-not-recover.md) |
-| W223, W226 | [A busy lab of several nodes refuses sound uploads around replacements](W223-needless-refusals-around-replacements.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
@@ -69,9 +69,14 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W225 | [A withdrawal is refused although it has taken effect](W225-refused-withdrawal-has-taken-effect.md) |
 | W220 | [A lab replaces while its node of 0.4.0 is down](W220-replacement-passes-a-stopped-node.md) |
 | W130 | [An earlier upload is erased although its record is on its way](W130-discarded-upload-has-a-record.md) |
+| W223, W226 | [A busy lab of several nodes refused sound uploads around replacements](W223-needless-refusals-around-replacements.md) |
 | W240 | [A replacement that was lost or retired erased the deposit that it was to replace](W240-lost-replacement-erases-the-old-deposit.md) |
 | W241 | [A run had no reading after a restore, and nobody was told](W241-withdrawal-outlasts-its-replacement.md) |
 | W242 | [The disks of a history that was given up brought a withdrawn run back in silence](W242-abandoned-disks-revive-a-run.md) |
+| W243 | [A withdrawal that had missed a keeping was confirmed while its run stayed searched](W243-withdrawal-misses-a-keeping.md) |
+| W244 | [A restored directory got a replacement without the withdrawal of its old deposit](W244-restoration-misses-a-peers-news.md) |
+| W245 | [A full disk, a restore and a crash published a deposit without its context](W245-full-disk-and-restore-lose-a-context.md) |
+| W246 | [A replacement was withdrawn as it was published, because its own predecessor named it](W246-reading-replaces-its-own-successor.md) |
 | W290 | [`lab settle --adopt --accept-loss` accepted the loss even if the adoption was refused](W290-refused-adoption-accepts-the-loss.md) |
 | W291 | [`lab settle --adopt` doubled live scans unasked](W291-adoption-doubles-live-scans.md) |
 | W292 | [A node that lost `peers.json` forgot a peer that was dropped](W292-lost-list-forgets-a-dropped-peer.md) |

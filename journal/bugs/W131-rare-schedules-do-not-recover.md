@@ -1,9 +1,18 @@
 # W131: A few schedules with replacements do not end at rest
 
-We ran 60,000 new schedules of the lab's simulation at bf8b81f1, half of `they_do_so_too_if_runs_are_replaced` and half of `no_confirmed_context_is_undone_or_lost`. None lost, revived or doubled a deposit. Six of the first half failed otherwise, and are open.
+Six of 60,000 schedules at bf8b81f1 left a file of a withdrawn run on a disk, a node without a context, or a lab that needed an operator. Seeds give other schedules after each change, so we traced each new schedule that failed in those ways.
 
-| Seeds at that commit | What happens | What we know |
+| What happened | Cause | What was done |
 |---|---|---|
-| 113496, 201833, 202852, 208983 | A file of a withdrawn run stays on a disk | In the first, both nodes had lost their disks. The other three were not traced. In an earlier case the file was a revival without a receipt, whose link the withdrawing node did not know to be the open one. It stayed set aside, and was not searched |
-| 204883 | A node goes on lacking a context | It followed two restores of everything, and was not traced |
-| 213761 | A restore needs an operator | Two nodes had different unpublished records under one number, and one had had a full disk |
+| A file of a withdrawn run stayed | Its link came after a keeping that the withdrawing node had missed | [W243](W243-withdrawal-misses-a-keeping.md) |
+| The same | A node keeps such files while a loss is open, and did not look again when that ended | It now does |
+| The same | It was to replace a deposit whose record a restore had lost | [An inherent limit](../../docs/reference/inherent-limits.md#restores) |
+| A node went on lacking a context | Two corrections had one counter, and the later was lost everywhere but in a tip. The node was right, and the simulated operator compared only counters | It now gives that context again |
+| An ordinary restore needed an operator | A node that had started without a ledger counted a file that it got later as a lost deposit | It now counts only the files with which it started |
+
+## What is open
+
+Each came once in about 60,000 schedules, and loses nothing. [The journal](../a-million-schedules.md) has the runs.
+
+- An ordinary restore needs an operator. One node had missed an earlier restore, and kept an unpublished record whose number had gone to another unpublished one. The rule that lets such a record give way did not apply, and we have not found out why.
+- A file is withdrawn with all that has replaced it, just as two further replacements are on their way. The run has no reading for a moment, and the last replacement is then searched until the same withdrawal takes it too.

@@ -10,4 +10,4 @@ Only a replacement that can be searched takes over. See [the design](../only-a-w
 
 ## Tests
 
-The scenes of `simulation/lost_replacements.rs`. `the_revival_of_a_reading_that_was_never_searched_leaves_no_earlier_one` had relied on the bug, and now retires both deposits.
+The probe `lost_replacement_erases_the_old_deposit`, and the scenes of `simulation/lost_replacements.rs`. `the_revival_of_a_reading_that_was_never_searched_leaves_no_earlier_one` had relied on the bug, and now retires both deposits.

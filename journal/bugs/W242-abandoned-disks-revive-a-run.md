@@ -8,8 +8,10 @@ A run was replaced, a restore lost that, and the curator withdrew the run. Then 
 
 The tip now also names the deposits whose whole run was withdrawn. If the ledger has forgotten that, and has a live replacement, the lab reports the removal of that as lost. It is `damaged` until the curator withdraws it, or accepts the loss.
 
+If a tip of the first history comes back too, it calls the replacement published, and so shields it from its ended link. The lab reports that in the same way (`lab/machine/chain_losses.rs`).
+
 The node does not withdraw the replacement by itself, since it may have a receipt from that other history.
 
 ## Tests
 
-`disks_of_a_history_that_was_given_up_bring_no_withdrawn_run_back_in_silence`. The random schedules had held the lab to a run's withdrawal for as long as any disk called the deposit withdrawn. They now do so for as long as a disk or the directory has the ends of its links.
+`disks_of_a_history_that_was_given_up_bring_no_withdrawn_run_back_in_silence` and `a_whole_machine_of_a_history_that_was_given_up_does_not_either`. The random schedules had held the lab to a run's withdrawal for as long as any disk called the deposit withdrawn. They now do so for as long as a disk or the directory has the ends of its links.

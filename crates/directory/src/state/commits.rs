@@ -23,7 +23,8 @@ pub struct CommitCondition {
 
 /// What a replacement has in [`replaces`](spectra::Provenance::replaces). It names the replaced
 /// deposit by a hash, since clients can choose digests that begin alike. Its last two bytes count how
-/// often that deposit's replacements had been called off. Stored records have these bytes.
+/// often that deposit's replacements had been called off, and have their first bit set if it was gone.
+/// Stored records have these bytes.
 pub fn replacement_link(replaced: &[u8; 32], generation: u16) -> ShortDigest {
     let mut link = spectra::shorten(&blake3::derive_key("spectramesh replaces 1", replaced));
     link[LINK_STEM..].copy_from_slice(&generation.to_be_bytes());

@@ -128,11 +128,15 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
     let new = ledger.record(number).expect("the caller has looked it up");
     let (digest, link) = (new.digest, link_of(new).unwrap_or_default());
     let is_earlier = chains.predecessor(new).is_some_and(|old| is_link_to(link, old));
-    if number > ledger.published() && (chains.is_ended(link) || chains.came_too_late(new)) {
+    if number > ledger.published()
+        && (chains.is_called_off(digest, link) || chains.came_too_late(new))
+    {
         // In the history that was lost, it may have been replaced in its turn.
         let next = if is_earlier { shorten(&digest) } else { replacement_link(&digest, 0) };
-        inventory.ledger_mut().mark(Mark::Closed(next));
-        inventory.ledger_mut().mark(Mark::Ended(next));
+        for link in [shorten(&digest), next] {
+            inventory.ledger_mut().mark(Mark::Closed(link));
+            inventory.ledger_mut().mark(Mark::Ended(link));
+        }
         inventory.withdraw(digest);
     } else if let Some(old) = chains.taken_over_by(new).filter(|it| !ledger.is_withdrawn(&it.digest))
         && let Some(latest) = ledger.contexts().get(&old.digest)

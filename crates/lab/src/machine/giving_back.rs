@@ -11,7 +11,7 @@ use directory::DirectoryError;
 use super::loss_reporter::Progress;
 use super::services::Services;
 use super::turn::Turn;
-use super::{lost_contexts, lost_replacements};
+use super::{chain_losses, lost_contexts};
 
 /// Lets a pass confirm the lab once the directory has the ledger's marks and contexts, and knows
 /// what the nodes have lost.
@@ -25,8 +25,8 @@ pub fn step(services: &mut Services, turn: &mut Turn) {
         has_found_unconfirmed: reconciler.has_found_unconfirmed(),
         has_read_contexts: mirror.has_read(),
     };
-    if reconciler.is_giving_back()
-        && let Some(lost) = lost_replacements::unreported(inventory, &reconciler.losses, era)
+    if let Some(page) = reconciler.page_to_confirm()
+        && let Some(lost) = chain_losses::unreported(inventory, &reconciler.losses, page)
         && !loss_reporter.suspect(lost)
     {
         // The directory has more records than the ledger.

@@ -211,6 +211,13 @@ impl Inventory {
 
     /// Gives up the numbers beyond `count`. Their files will be adopted.
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
+        let files = Vec::from_iter(self.ledger.records_after(count).map(|it| start_of(&it.digest)));
+        files.into_iter().for_each(|file| self.ledger.mark(Mark::Displaced(file)));
+        self.drop_unconfirmed(count, turn);
+    }
+
+    /// Likewise for numbers that have no receipt. Their files are set aside.
+    pub fn drop_unconfirmed(&mut self, count: u32, turn: &mut Turn) {
         self.unsearchable.retain(|&number| number <= count);
         self.lost.retain(|&number| number <= count);
         for digest in self.ledger.truncate(count) {

@@ -216,7 +216,7 @@ impl Ledger {
     }
 
     /// Drops the records beyond `count`, and returns their digests. Their retirements stay, by
-    /// digest, and so does the fact that they have had a number.
+    /// digest.
     pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
         let is_retired =
             |it: &&RecordedDeposit| self.is_retired(it.number) && !self.is_withdrawn(&it.digest);
@@ -224,10 +224,7 @@ impl Ledger {
         Vec::from_iter(retired).into_iter().for_each(|file| self.mark(Mark::Retired(file)));
         let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);
         let dropped = Vec::from_iter(dropped);
-        for digest in &dropped {
-            self.numbers.remove(digest);
-            self.mark(Mark::Displaced(start_of(digest)));
-        }
+        dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
         self.published = self.published.min(count);

@@ -11,7 +11,8 @@ pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
     for &digest in files {
         let chains = inventory.chains();
         let earlier = Some(shorten(&digest)).filter(|&it| chains.user_of(it).is_none());
-        for link in [chains.open_link(digest)].into_iter().chain(earlier) {
+        let open = [false, true].map(|revives| chains.links_to(digest, revives).last());
+        for link in open.into_iter().flatten().chain(earlier) {
             inventory.ledger_mut().mark(Mark::Closed(link));
         }
     }
@@ -20,7 +21,9 @@ pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
 /// The links to these files that are closed and not ended.
 pub fn links_to_end(files: &[Digest], inventory: &Inventory) -> Vec<ShortDigest> {
     let chains = inventory.chains();
-    let links = files.iter().flat_map(|&it| chains.links_to(it).chain([shorten(&it)]));
+    let links = files.iter().flat_map(|&it| {
+        chains.links_to(it, false).chain(chains.links_to(it, true)).chain([shorten(&it)])
+    });
     links.filter(|&it| chains.is_closed(it) && !chains.is_ended(it)).collect()
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use directory::RecordedDeposit;
 use library::Digest;
 
-use super::verdict::to_compare;
+use super::verdict::{is_refilling, to_compare};
 use super::{LabMachine, ListedContext, ListedDeposit, Refusal, Sender};
 
 const PAGE_ROWS: usize = 4096;
@@ -85,7 +85,10 @@ impl LabMachine {
     /// The live deposits of the log, and the files that may soon be, each with its number or else 0.
     pub fn files_to_be_searched(&self) -> Result<Vec<(Digest, u32)>, Refusal> {
         let inventory = &self.services.inventory;
-        let held = to_compare(Sender::Command, inventory)?.held.into_iter();
+        if is_refilling(Sender::Command, inventory) {
+            return Err(Refusal::Refilling);
+        }
+        let held = to_compare(Sender::Command, inventory).held.into_iter();
         let numbered = held.map(|(it, _)| (it, inventory.ledger().number_of(&it).unwrap_or(0)));
         Ok(numbered.filter(|(_, number)| !inventory.ledger().is_retired(*number)).collect())
     }

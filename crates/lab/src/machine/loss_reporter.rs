@@ -29,8 +29,8 @@ pub struct Progress {
 }
 
 pub struct LossReporter {
-    /// The node has yet to look at its files, which may be lost deposits.
-    lacks_ledger: bool,
+    /// The files with which a node without a ledger started, until it has looked for their records.
+    found: Option<Vec<Digest>>,
     /// What has yet to be found in the ledger, or reported.
     seen: Vec<Sighting>,
     corrections: Vec<(Digest, ContextVersion)>,
@@ -54,9 +54,10 @@ fn lacks(ledger: &Ledger, seen: Sighting) -> bool {
 
 impl LossReporter {
     /// A lone node's tip may be as old as the backup of its keys, and no peer has a later one.
-    pub fn new(ledger: &Ledger, tip: Option<&Tip>, peers: usize) -> LossReporter {
+    pub fn new(ledger: &Ledger, files: &[Digest], tip: Option<&Tip>, peers: usize) -> LossReporter {
+        let lacks_ledger = !ledger.has_joined() && (peers == 0 || tip.is_none());
         LossReporter {
-            lacks_ledger: !ledger.has_joined() && (peers == 0 || tip.is_none()),
+            found: lacks_ledger.then(|| files.to_vec()),
             seen: tip.into_iter().flat_map(Tip::sightings).collect(),
             corrections: tip.map(|it| it.corrections.clone()).unwrap_or_default(),
             closed: tip.map(|it| (it.published, it.closed.clone())).unwrap_or_default(),
@@ -67,7 +68,7 @@ impl LossReporter {
     }
 
     pub fn has_reported(&self) -> bool {
-        !self.lacks_ledger && self.seen.is_empty() && self.closed.1.is_empty()
+        self.found.is_none() && self.seen.is_empty() && self.closed.1.is_empty()
     }
 
     /// Has it reported too. Says no, once, if that has been done.
@@ -85,6 +86,12 @@ impl LossReporter {
         self.corrections.is_empty()
     }
 
+    /// How many of the files that were found have no record. A later one had no receipt before the start.
+    fn unexplained(&self, inventory: &Inventory) -> u32 {
+        let set_aside = inventory.unnumbered.set_aside();
+        self.found.iter().flatten().filter(|it| set_aside.contains(*it)).count() as u32
+    }
+
     /// The replacements that are live although the tip calls their run withdrawn. They are from a
     /// history that was given up, and has come back with all the disks.
     fn revived(&self, inventory: &Inventory) -> impl Iterator<Item = Sighting> {
@@ -100,7 +107,7 @@ impl LossReporter {
     /// Whether the node would report something now. No peer may then confirm the lab.
     pub fn suspects_a_loss(&self, inventory: &Inventory) -> bool {
         let (ledger, contexts) = (inventory.ledger(), inventory.ledger().contexts());
-        self.lacks_ledger && !inventory.unnumbered.set_aside().is_empty()
+        self.unexplained(inventory) > 0
             || self.seen.iter().any(|it| lacks(ledger, *it))
             || self.revived(inventory).next().is_some()
             || self.corrections.iter().any(|(digest, version)| {
@@ -122,8 +129,8 @@ impl LossReporter {
         if self.is_calling || self.retry_at.is_some_and(|time| !turn.has_reached(time)) {
             return;
         }
-        let files = inventory.unnumbered.set_aside().len() as u32;
-        if std::mem::take(&mut self.lacks_ledger) && progress.has_found_unconfirmed && files > 0 {
+        let files = self.unexplained(inventory);
+        if self.found.take().is_some() && progress.has_found_unconfirmed && files > 0 {
             self.seen.insert(0, Sighting::of_count(inventory.ledger().count() + files));
         }
         self.seen.extend(BTreeSet::from_iter(self.revived(inventory)));

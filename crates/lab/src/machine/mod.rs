@@ -19,6 +19,7 @@
 mod adopter;
 mod agreements;
 mod bar_mirror;
+mod chain_losses;
 mod chain_upkeep;
 mod chains;
 mod checked_readings;
@@ -45,7 +46,6 @@ mod listing;
 mod loss_marks;
 mod loss_reporter;
 mod lost_contexts;
-mod lost_replacements;
 mod mark_reads;
 mod marks;
 mod merging;
@@ -149,7 +149,7 @@ impl LabMachine {
         let published = boot.tip.as_ref().map(|tip| tip.published);
         ledger.note_tip(published);
         let mut services = Services {
-            loss_reporter: LossReporter::new(&ledger, boot.tip.as_ref(), boot.peers),
+            loss_reporter: LossReporter::new(&ledger, &boot.files, boot.tip.as_ref(), boot.peers),
             inventory: Inventory::new(ledger, boot.files, boot.index),
             saver: Default::default(),
             bars: Default::default(),

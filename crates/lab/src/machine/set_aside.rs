@@ -13,6 +13,7 @@ use super::discarder::Discarder;
 use super::inventory::Inventory;
 use super::marks::{Mark, start_of};
 use super::protocol::{Action, DescribeReason, FileDescription};
+use super::requests::admission::MAX_UNCOMMITTED;
 use super::services::Services;
 use super::turn::{RETRY, Turn};
 
@@ -23,8 +24,9 @@ pub struct SetAsideReview {
     readings: BTreeMap<Digest, Provenance>,
     is_describing: bool,
     pause_until: Option<Instant>,
-    /// The counts of arrivals, withdrawals and published deposits at the latest whole review.
-    reviewed: Option<(u64, usize, u32)>,
+    /// The counts of arrivals, withdrawals, published deposits and staged files at the latest whole
+    /// review, and whether a loss was open.
+    reviewed: Option<(u64, usize, u32, usize, bool)>,
 }
 
 impl SetAsideReview {
@@ -35,16 +37,33 @@ impl SetAsideReview {
         let has_loss = services.reconciler.losses.open().next().is_some();
         let inventory = &mut services.inventory;
         let (ledger, set_aside) = (inventory.ledger(), inventory.unnumbered.set_aside());
-        let now = (inventory.unnumbered.arrivals, ledger.bar_count(), ledger.published());
+        // A peer does not say that its upload has lost a race. Reading a file for its link is worth
+        // it only when such files could keep others out.
+        let is_crowded = inventory.unnumbered.backlog() >= MAX_UNCOMMITTED / 2;
+        let staged =
+            Vec::from_iter(inventory.unnumbered.staged().copied().take_while(|_| is_crowded));
+        let now = (
+            inventory.unnumbered.arrivals,
+            ledger.bar_count(),
+            ledger.published(),
+            staged.len(),
+            has_loss,
+        );
         if self.reviewed == Some(now) || self.pause_until.is_some_and(|it| !turn.has_reached(it)) {
             return;
         }
-        self.readings.retain(|digest, _| set_aside.contains(digest));
-        let unknown = set_aside.iter().filter(|it| !self.readings.contains_key(*it));
+        self.readings.retain(|digest, _| inventory.unnumbered.contains(digest));
+        let unknown = set_aside.iter().chain(&staged).filter(|it| !self.readings.contains_key(*it));
         let unknown = Vec::from_iter(unknown.copied());
         self.reviewed = Some(now).filter(|_| unknown.is_empty());
         for (&digest, &provenance) in &self.readings {
             let (chains, link) = (inventory.chains(), provenance.replaces);
+            if !inventory.unnumbered.set_aside().contains(&digest) {
+                if link.is_some_and(|it| chains.is_closed(it) || chains.user_of(it).is_some()) {
+                    inventory.unnumbered.note_outrun(digest, turn);
+                }
+                continue;
+            }
             let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
             let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
             let is_displaced = inventory.ledger().marks().has(Mark::Displaced(start_of(&digest)));

@@ -21,6 +21,8 @@ pub const LATE_COMMITS_END: Duration = Duration::from_secs(15);
 pub struct Unnumbered {
     /// Until this time a request may still number it, on whichever node. Its segment waits in memory.
     awaited: BTreeMap<Digest, Instant>,
+    /// Those of the awaited whose link has been used or closed. They have no segment.
+    outrun: BTreeSet<Digest>,
     set_aside: BTreeSet<Digest>,
     /// The [adopter](super::adopter) numbers these.
     to_adopt: BTreeSet<Digest>,
@@ -56,7 +58,19 @@ impl Unnumbered {
 
     /// How many may have a segment that waits in memory.
     pub fn backlog(&self) -> usize {
-        self.awaited.len()
+        self.awaited.len() - self.outrun.len()
+    }
+
+    /// The files of the backlog.
+    pub fn staged(&self) -> impl Iterator<Item = &Digest> {
+        self.awaited.keys().filter(|it| !self.outrun.contains(*it))
+    }
+
+    /// No request can number this file, though only its own node may know that.
+    pub fn note_outrun(&mut self, digest: Digest, turn: &mut Turn) {
+        if self.awaited.contains_key(&digest) && self.outrun.insert(digest) {
+            turn.act(Action::Unstage(digest));
+        }
     }
 
     pub fn contains(&self, digest: &Digest) -> bool {
@@ -75,6 +89,7 @@ impl Unnumbered {
     /// Says whether it was there.
     pub fn remove(&mut self, digest: &Digest) -> bool {
         self.to_erase.remove(digest);
+        self.outrun.remove(digest);
         self.awaited.remove(digest).is_some()
             || self.set_aside.remove(digest)
             || self.to_adopt.remove(digest)

@@ -9,15 +9,17 @@ use directory::{DepositPage, extend_running_hash, replacement_link};
 use library::Digest;
 use rand::prelude::*;
 use search::Member;
-use spectra::{History, LabId, Provenance};
-use spectramesh_lab::machine::{DepositName, Fact, Mark, Refusal, Request, Response, Submission};
+use spectra::{History, LabId};
+use spectramesh_lab::machine::{DepositName, Fact, Mark, Refusal, Request, RequestId};
 
+use crate::checker::Promises;
 use crate::disk::StoredFile;
 use crate::files;
+use crate::run_uploads::RunUpload;
 use crate::world::{Host, NodeId, World, ms, trace};
 
 /// The first of a run's files. A run with an odd one was also written as the file 10 further on.
-const RUNS: [u8; 4] = [100, 101, 102, 103];
+pub const RUNS: [u8; 4] = [100, 101, 102, 103];
 
 #[derive(Default)]
 struct Run {
@@ -42,16 +44,12 @@ struct Run {
     was_unsearched: Cell<bool>,
 }
 
-/// By lab and run. It is empty unless replacements are planned.
+/// It is empty unless replacements are planned.
 #[derive(Default)]
-pub struct ChainModel(BTreeMap<(usize, u8), Run>);
-
-#[derive(Clone, Copy)]
-struct Upload {
-    digest: Digest,
-    provenance: Provenance,
-    replaced: Option<Digest>,
-    revives: bool,
+pub struct ChainModel {
+    /// By lab and run.
+    runs: BTreeMap<(usize, u8), Run>,
+    pub uploads: BTreeMap<(NodeId, RequestId), RunUpload>,
 }
 
 impl Run {
@@ -64,7 +62,11 @@ impl Run {
 
 impl ChainModel {
     fn of(&self, lab: usize) -> impl Iterator<Item = (u8, &Run)> {
-        self.0.range((lab, 0)..=(lab, u8::MAX)).map(|((_, run), model)| (*run, model))
+        self.runs.range((lab, 0)..=(lab, u8::MAX)).map(|((_, run), model)| (*run, model))
+    }
+
+    pub fn digests_of(&self, lab: usize, run: u8) -> impl Iterator<Item = Digest> {
+        self.runs.get(&(lab, run)).into_iter().flat_map(|it| &it.digests).copied()
     }
 
     pub fn run_of(&self, lab: usize, digest: &Digest) -> Option<u8> {
@@ -97,36 +99,44 @@ impl World {
     }
 
     fn run_at(&mut self, node: NodeId, run: u8) -> &mut Run {
-        self.chains.0.entry((self.nodes[node].lab, run)).or_default()
+        self.chains.runs.entry((self.nodes[node].lab, run)).or_default()
     }
 
-    /// As `deposit --replace` does, with other flags each time. One that `gives_up` leaves its file.
-    fn send_run(&mut self, node: NodeId, run: u8, gives_up: bool) {
-        let sources = files::digest(run + 10 * (run % 2) * self.random.random_range(0..2));
-        self.request(node, Request::Admit, move |world, admitted| {
-            let upload = admitted.ok().and_then(|_| world.choose_upload(node, run, sources));
-            let Some(upload @ Upload { digest, provenance, .. }) = upload else { return };
-            trace!(world, "curator: sends run {run} to node {node} as {}", files::name(&digest));
-            world.run_at(node, run).digests.insert(digest);
-            world.promises[world.nodes[node].lab].asked_to_withdraw.extend(upload.replaced);
-            world.allow_erasing(node, run);
-            world.contexts.note_upload(world.nodes[node].lab, digest, upload.replaced);
-            let parsing = ms(world.random.random_range(0..600));
-            world.after(parsing, Host::Node(node), move |world| {
-                world.store_file(node, (digest, provenance), move |world, is_stored| {
-                    if is_stored && !gives_up {
-                        world.commit_run(node, run, upload);
-                    }
-                });
-            });
-        });
+    /// An upload is taken for this file, which may replace another, or be a deposit that it keeps.
+    pub fn note_reading_of_run(
+        &mut self,
+        node: NodeId,
+        run: u8,
+        (digest, replaced): (Digest, Option<Digest>),
+        is_keeping: bool,
+    ) {
+        let (lab, model) = (self.nodes[node].lab, self.run_at(node, run));
+        model.digests.insert(digest);
+        model.was_called_off |= is_keeping;
+        self.promises[lab].asked_to_withdraw.extend(replaced);
+        self.allow_erasing(node, run);
+        self.contexts.note_upload(lab, digest, replaced);
+    }
+
+    pub fn note_revival(&mut self, node: NodeId, run: u8) {
+        let model = self.run_at(node, run);
+        (model.revivals, model.withdrawal) = (model.revivals + 1, None);
+        self.count("revivals");
+    }
+
+    pub fn note_run_receipt(&mut self, node: NodeId, run: u8, deposit: (u32, Digest)) {
+        self.note_receipt(node, deposit.0, deposit.1);
+        let Promises { receipts, losses, .. } = &self.promises[self.nodes[node].lab];
+        if receipts.iter().any(|it| (it.0, it.1) == deposit) {
+            self.run_at(node, run).receipt = Some(*losses);
+        }
     }
 
     /// A withdrawal may take each reading that was sent before it has ended. One that is called off
     /// may go too, until it has a receipt.
     fn allow_erasing(&mut self, node: NodeId, run: u8) {
         let lab = self.nodes[node].lab;
-        let (model, promises) = (&self.chains.0[&(lab, run)], &mut self.promises[lab]);
+        let (model, promises) = (&self.chains.runs[&(lab, run)], &mut self.promises[lab]);
         if model.withdrawing.iter().any(|&(node, run)| self.nodes[node].run == run) {
             promises.asked_to_withdraw.extend(&model.digests);
         } else if model.was_called_off || model.was_asked_to_withdraw {
@@ -135,94 +145,10 @@ impl World {
         }
     }
 
-    fn choose_upload(&mut self, node: NodeId, run: u8, sources: Digest) -> Option<Upload> {
-        let model = self.chains.0.entry((self.nodes[node].lab, run)).or_default();
-        let (disk, running) = (&self.nodes[node].disk, &self.nodes[node].running);
-        let machine = &running.as_ref().unwrap().machine;
-        let found = machine.recognise(sources, None);
-        let again = |provenance| {
-            let replaced = machine.replaced_by_upload(found.digest, provenance).map(|it| it.digest);
-            Some(Upload { digest: found.digest, provenance, replaced, revives: false })
-        };
-        let replacing = |old: Digest, revival| {
-            let replaces = Some(machine.link_to(found.next, old, revival, None).ok()?);
-            let provenance = Provenance { replaces, ..Default::default() };
-            Some(Upload {
-                digest: found.next,
-                provenance,
-                replaced: Some(old),
-                revives: revival.is_some(),
-            })
-        };
-        match (&found.record, &found.removal) {
-            (Some(record), Some(Refusal::Withdrawn | Refusal::Retired(_)))
-                if run.is_multiple_of(2) && self.random.random() =>
-            {
-                (model.revivals, model.withdrawal) = (model.revivals + 1, None);
-                *self.tally.entry("revivals").or_default() += 1;
-                replacing(record.digest, Some(machine.revival_of(record.number)?.1))
-            }
-            (_, Some(_)) => None,
-            (Some(record), _) if self.random.random_bool(0.3) => again(record.reading.provenance),
-            (Some(record), _) => replacing(record.digest, None),
-            _ if found.is_known && self.random.random_bool(0.3) => {
-                self.request(node, Request::Discard(found.digest), |_, _| ());
-                None
-            }
-            _ if found.is_known => again(disk.files.get(&found.digest)?.provenance),
-            _ if model.digests.iter().all(|it| *it == sources) => again(Provenance::default()),
-            _ => {
-                let own = machine.records().filter(|it| model.digests.contains(&it.digest));
-                let is_live = |it: &Digest| {
-                    let latest = machine.recognise(*it, None);
-                    latest.digest == *it && latest.removal.is_none()
-                };
-                replacing(own.map(|it| it.digest).filter(is_live).last()?, None)
-            }
-        }
-    }
-
-    /// Half of the uploads that repeat a deposit first choose to keep it.
-    fn commit_run(&mut self, node: NodeId, run: u8, upload: Upload) {
-        let Some(running) = &self.nodes[node].running else { return };
-        if running.machine.record_of(&upload.digest).is_none() || self.random.random() {
-            return self.submit_run(node, run, upload);
-        }
-        self.run_at(node, run).was_called_off = true;
-        self.allow_erasing(node, run);
-        self.request(node, Request::Keep(upload.digest), move |world, outcome| {
-            if outcome.is_ok() {
-                world.count("deposits kept");
-                world.submit_run(node, run, upload);
-            }
-        });
-    }
-
-    fn submit_run(&mut self, node: NodeId, run: u8, upload: Upload) {
-        let Upload { digest, provenance, replaced, revives } = upload;
-        let submission =
-            Submission { revives, ..Submission::of(files::describe_as(digest, provenance)) };
-        let inherits = replaced.filter(|_| !revives);
-        let request = |it| Request::Deposit(Submission { context: Some(it), ..submission });
-        self.submit(node, (digest, inherits), request, move |world, outcome| match outcome {
-            Ok(Response::Saved(number)) => {
-                world.count(if replaced.is_some() { "replacements" } else { "first readings" });
-                world.note_receipt(node, number, digest);
-                let losses = world.promises[world.nodes[node].lab].losses;
-                let is_kept = |it: &(u32, Digest, _)| (it.0, it.1) == (number, digest);
-                if world.promises[world.nodes[node].lab].receipts.iter().any(is_kept) {
-                    world.run_at(node, run).receipt = Some(losses);
-                }
-            }
-            Err(Refusal::ChainClosed) => world.count("replacements that came too late"),
-            _ => {}
-        });
-    }
-
     /// By its latest receipt or an earlier one, and by that one's number or its file.
     pub fn withdraw_run(&mut self, node: NodeId, run: u8) {
         let lab = self.nodes[node].lab;
-        let model = self.chains.0.entry((lab, run)).or_default();
+        let model = self.chains.runs.entry((lab, run)).or_default();
         let own = self.promises[lab].receipts.iter().filter(|it| model.digests.contains(&it.1));
         let Some(&(number, digest, _)) = own.rev().take(2).choose(&mut self.random) else { return };
         let request = match self.random.random_bool(0.7) {
@@ -240,8 +166,10 @@ impl World {
                 let own = gone.filter(|it| world.chains.run_of(lab, it) == Some(run));
                 world.promises[lab].withdrawals.extend(own.map(|it| (it, world.now)));
                 let machine = &world.nodes[node].running.as_ref().unwrap().machine;
-                let links = world.chains.0[&(lab, run)].digests.iter().flat_map(|&file| {
-                    (0..8).map(move |generation| replacement_link(&file, generation))
+                let links = world.chains.digests_of(lab, run).flat_map(|file| {
+                    (0..8)
+                        .chain(0x8000..0x8008)
+                        .map(move |generation| replacement_link(&file, generation))
                 });
                 let ends = Vec::from_iter(
                     links.map(Mark::Ended).filter(|it| machine.has_bar(&it.packed())),
@@ -302,6 +230,17 @@ impl World {
             self.directory.histories[lab].iter().flatten().filter(|it| !present.contains(it));
         for run in Vec::from_iter(lost.filter_map(|it| self.chains.run_of(lab, it))) {
             self.run_at(self.labs[lab][0], run).was_reported_lost = true;
+        }
+    }
+
+    /// The lab is damaged until a curator has said whether this deposit is to be removed.
+    pub fn note_reported_revival(&mut self, node: NodeId, number: u32) {
+        let (lab, running) = (self.nodes[node].lab, self.nodes[node].running.as_ref());
+        let record = running.and_then(|it| it.machine.records_after(number - 1).next());
+        let replacement = record.filter(|it| it.reading.provenance.replaces.is_some());
+        let run = replacement.and_then(|it| self.chains.run_of(lab, &it.digest));
+        if let Some(run) = run.filter(|_| self.promises[lab].losses > 0) {
+            self.run_at(node, run).withdrawal = None;
         }
     }
 
@@ -389,6 +328,9 @@ impl World {
         };
         self.chains.of(lab).find_map(|(number, run)| {
             let is_gone = |it| run.withdrawal == Some(losses) && run.digests.contains(it);
+            let stays = |file: &Digest| {
+                disks().filter_map(|disk| disk.files.get_key_value(file)).any(|it| is_unrelated(&it))
+            };
             let mut files = disks().flat_map(|disk| &disk.files);
             let mut facts = disks().flat_map(|disk| &disk.ledger);
             let fault = if run.receipt == Some(losses) && run.readings_in(history, &[]).0 == 0 {
@@ -396,7 +338,7 @@ impl World {
             } else if let Some((file, _)) = files.find(|it| is_gone(it.0) && !is_unrelated(it)) {
                 trace!(self, "recovery: {} stays", files::name(file));
                 Some("a withdrawn run's file is not erased")
-            } else if facts.any(|fact| matches!(fact, Fact::Context(it) if is_gone(&it.digest))) {
+            } else if facts.any(|fact| matches!(fact, Fact::Context(it) if is_gone(&it.digest) && !stays(&it.digest))) {
                 Some("a withdrawn run's context is not erased")
             } else {
                 None

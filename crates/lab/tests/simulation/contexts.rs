@@ -177,7 +177,8 @@ impl World {
     /// A node may remember a `listed` version that the directory and the disks have all lost since. It
     /// cannot know whether a curator was told of that, if two nodes had it.
     fn is_gone_everywhere(&self, lab: usize, digest: &Digest, listed: &str) -> bool {
-        let counter = u64::from_str_radix(listed.split('-').next().unwrap(), 16).unwrap();
+        let mut parts = listed.split('-').map(|it| u64::from_str_radix(it, 16).unwrap());
+        let listed = (parts.next().unwrap(), parts.next().unwrap());
         let records = self.directory.page(lab).unwrap_or_default().deposits;
         let record = records.iter().find(|it| it.digest == *digest);
         let held = self.labs[lab].iter().filter_map(|&it| self.nodes[it].disk.context_of(digest));
@@ -185,7 +186,7 @@ impl World {
         let mut left = held.cloned().chain(recorded).map(|it| it.version);
         self.promises[lab].has_lost_a_disk
             && self.directory.restores > 0
-            && left.all(|it| it.counter + 1 < counter)
+            && left.all(|it| (it.counter + it.counter % 2, u64::from(it.author)) < listed)
     }
 
     /// As an operator does. Any other lab must recover without that.
@@ -219,22 +220,21 @@ impl World {
         }
     }
 
-    /// Half of the uploads that `inherit` from a deposit are given no context of their own.
+    /// An upload that `is_given` a context inherits only the corrections that it meets.
+    pub fn note_inheritance(&mut self, lab: usize, (new, old): (Digest, Digest), is_given: bool) {
+        let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
+        let inherited = Change { inherits: Some((old, overruled)), ..Change::default() };
+        self.contexts.changes_mut(lab, new).push(inherited);
+    }
+
     pub fn submit(
         &mut self,
         node: NodeId,
-        (digest, inherits): (Digest, Option<Digest>),
+        digest: Digest,
         request: impl FnOnce(GivenContext) -> Request,
         then: impl FnOnce(&mut World, Outcome) + 'static,
     ) {
-        let lab = self.nodes[node].lab;
-        let is_given = self.contexts.is_planned && (inherits.is_none() || self.random.random());
-        if let Some(old) = inherits.filter(|_| self.contexts.is_planned) {
-            let overruled = if is_given { self.ended_changes(lab, old) } else { Vec::new() };
-            let inherited = Change { inherits: Some((old, overruled)), ..Change::default() };
-            self.contexts.changes_mut(lab, digest).push(inherited);
-        }
-        let begun = is_given.then(|| self.begin_change(node, digest));
+        let begun = self.contexts.is_planned.then(|| self.begin_change(node, digest));
         let context = begun.as_ref().map(|it| it.context.clone()).unwrap_or_default();
         let request = request(GivenContext { context, ..Default::default() });
         self.request(node, request, move |world, outcome| {
@@ -244,15 +244,25 @@ impl World {
                 }
                 outcome => outcome.is_ok(),
             };
-            let machine = &world.nodes[node].running.as_ref().unwrap().machine;
-            let kept = machine.context_of(&digest).map(|it| it.context.clone());
-            match (begun, kept.filter(|_| is_saved)) {
-                (Some(begun), kept) => world.end_change(begun, kept.as_ref()),
-                (None, Some(_)) => world.count("contexts inherited"),
-                (None, None) => {}
-            }
+            world.end_upload_change(node, digest, begun, is_saved);
             then(world, outcome);
         });
+    }
+
+    pub fn end_upload_change(
+        &mut self,
+        node: NodeId,
+        digest: Digest,
+        begun: Option<Begun>,
+        is_saved: bool,
+    ) {
+        let machine = &self.nodes[node].running.as_ref().unwrap().machine;
+        let kept = machine.context_of(&digest).map(|it| it.context.clone());
+        match (begun, kept.filter(|_| is_saved)) {
+            (Some(begun), kept) => self.end_change(begun, kept.as_ref()),
+            (None, Some(_)) => self.count("contexts inherited"),
+            (None, None) => {}
+        }
     }
 
     pub fn set_context(&mut self, node: NodeId, digest: Digest, subject: ContextOf) {
@@ -273,12 +283,17 @@ impl World {
     }
 
     pub fn begin_change(&mut self, node: NodeId, digest: Digest) -> Begun {
+        let place = self.contexts.changes_mut(self.nodes[node].lab, digest).len();
+        let organism = ["human", "mouse"].choose(&mut self.random).unwrap();
+        let text = format!("{organism}\t{}-{place}", files::name(&digest));
+        self.begin_giving(node, digest, DepositContext::decode(&text).unwrap())
+    }
+
+    pub fn begin_giving(&mut self, node: NodeId, digest: Digest, context: DepositContext) -> Begun {
         let (lab, under_way_at) = (self.nodes[node].lab, Some((node, self.nodes[node].run)));
         let ended = self.ended_changes(lab, digest);
         let changes = self.contexts.changes_mut(lab, digest);
-        let (place, organism) = (changes.len(), ["human", "mouse"].choose(&mut self.random));
-        let text = format!("{}\t{}-{place}", organism.unwrap(), files::name(&digest));
-        let context = DepositContext::decode(&text).unwrap();
+        let place = changes.len();
         changes.push(Change { context: context.clone(), under_way_at, ..Change::default() });
         trace!(self, "curator: gives {} {context:?} at node {node}", files::name(&digest));
         Begun { context, file: (lab, digest), place, ended }

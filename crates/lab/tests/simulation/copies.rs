@@ -27,6 +27,11 @@ pub struct CopyModel {
 }
 
 impl CopyModel {
+    /// For files that are none of these, and have only the `nth` of some further scans.
+    pub fn share_scan(&mut self, file: Digest, nth: u8) {
+        self.scans.insert(file, 1 << (SCANS + u32::from(nth)));
+    }
+
     pub fn overlap(&self, one: &Digest, other: &Digest) -> bool {
         self.scans.get(one).zip(self.scans.get(other)).is_some_and(|(one, other)| one & other != 0)
     }
@@ -117,7 +122,7 @@ impl World {
         let scans = self.copies.scans.get(&upload.bytes).copied();
         self.copies.scans.extend(scans.map(|it| (digest, it)));
         let machine = &self.nodes[node].running.as_ref().unwrap().machine;
-        if let Some(Replace::Deposit(number)) = upload.answer.replace {
+        if let (Some(Replace::Deposit(number)), None) = (upload.answer.replace, upload.sources) {
             let old = machine.records_after(number - 1).next().map(|it| it.digest);
             let promises = &mut self.promises[self.nodes[node].lab];
             // It may be called off, or lose its number.

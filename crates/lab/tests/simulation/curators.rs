@@ -64,7 +64,7 @@ impl World {
             }
             let was_retired = world.directory.has_retired(lab, &digest);
             let request = |context| Request::Upload(Box::new(Upload { context, ..upload }));
-            world.submit(node, (digest, None), request, move |world, outcome| {
+            world.submit(node, digest, request, move |world, outcome| {
                 let Ok(Response::Uploaded(outcome)) = outcome else { return };
                 let UploadOutcome::Saved(Receipt { number, digest, reading, .. }) = *outcome else {
                     return;
@@ -72,7 +72,8 @@ impl World {
                 let is_retired = world.directory.has_retired(lab, &digest);
                 let is_futile = was_retired.is_some() && is_retired == was_retired;
                 assert!(!is_futile, "a retired deposit gets a receipt");
-                let is_own = sender == Sender::Http || reading.provenance == provenance;
+                let is_own = sender == Sender::Http
+                    || Provenance { replaces: None, ..reading.provenance } == provenance;
                 assert!(is_own, "a reading gets the receipt of another");
                 world.note_receipt(node, number, digest);
                 world.note_reading(lab, (number, digest), reading.provenance);

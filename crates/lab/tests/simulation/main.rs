@@ -29,6 +29,7 @@ mod rare_faults;
 mod readings;
 mod recovery;
 mod replacing;
+mod run_uploads;
 mod search_links;
 mod set_aside;
 mod tails;

@@ -167,6 +167,7 @@ impl World {
 
     pub fn stop_node(&mut self, id: NodeId, loses_power: bool) {
         trace!(self, "node {id} stops; it loses power: {loses_power}");
+        self.chains.uploads.retain(|(node, _), _| *node != id);
         let node = &mut self.nodes[id];
         (node.running, node.run, node.crash_before) = (None, node.run + 1, None);
         (node.refuses, node.paused_until) = (!loses_power, self.now);
@@ -177,6 +178,10 @@ impl World {
             if self.random.random() { *written = synced.clone() } else { *synced = written.clone() }
         }
         self.update_uplink(id);
+    }
+
+    pub fn next_request(&self, id: NodeId) -> RequestId {
+        RequestId(self.nodes[id].running.as_ref().unwrap().last_request + 1)
     }
 
     /// `then` is dropped if the node stops first.

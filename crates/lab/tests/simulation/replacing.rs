@@ -15,7 +15,7 @@ use crate::files::{describe_as, digest};
 use crate::node::Outcome;
 use crate::readings::reading;
 use crate::two_histories::{EMPTY, worlds};
-use crate::world::{NodeId, World, ms};
+use crate::world::{Host, NodeId, World, ms};
 
 type Reply = Rc<RefCell<Option<Outcome>>>;
 
@@ -408,4 +408,62 @@ fn empty_disks_forget_no_file_that_was_withdrawn_without_a_number() {
         world.start_lab_on(empty);
         assert!(world.first_machine().is_withdrawn(&digest(2)));
     }
+}
+
+#[test]
+fn the_copies_of_replacements_that_have_lost_their_race_keep_no_deposit_out() {
+    for mut world in worlds().take(4) {
+        world.save([1]);
+        let replaces = Some(world.link_to_file(1));
+        world.replace(1, 2);
+        for file in 100..200 {
+            let provenance = Provenance { replaces, ..Default::default() };
+            world.store_file(0, (digest(file), provenance), |_, _| ());
+            world.run_for(ms(20));
+        }
+        world.save([3]);
+    }
+}
+
+#[test]
+fn a_command_waits_for_the_copy_of_another_curators_deposit() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 3) {
+        let until = world.now + ms(5000);
+        world.cuts.extend([0, 1].map(|peer| ((Host::Node(peer), Host::Node(2)), until)));
+        world.save([1]);
+        world.reply_to(2, Request::CatchUp);
+        world.run_until(|it| it.nodes[2].disk.remembers(&[digest(1)]));
+        assert!(world.nodes[2].disk.files.is_empty(), "the scene did not come about");
+        let upload = Upload { bytes: digest(2), sender: Sender::Command, ..Upload::default() };
+        let reply = world.reply_to(2, Request::Upload(Box::new(upload)));
+        world.run_for(ms(15_000));
+        let Ok(Response::Uploaded(outcome)) = reply.take().unwrap() else {
+            panic!("it is refused")
+        };
+        assert!(matches!(*outcome, UploadOutcome::Saved(_)));
+    }
+}
+
+#[test]
+fn a_withdrawal_that_has_missed_a_keeping_takes_no_replacement_for_a_revival() {
+    let mut seen = 0;
+    for (mut world, delay) in worlds().filter(|it| it.nodes.len() == 3).zip((0..).step_by(15)) {
+        world.save([1]);
+        let until = world.now + ms(1500);
+        let ways = [0, 1].map(Host::Node).map(|it| [(it, Host::Node(2)), (Host::Node(2), it)]);
+        world.cuts.extend(ways.as_flattened().iter().map(|way| (*way, until)));
+        world.reply_to(0, Request::Keep(digest(1)));
+        world.run_for(ms(1000));
+        let link = world.link_to_file(1);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.begin_replacing(0, link, 2, "");
+        world.run_for(ms(delay));
+        let withdrawal =
+            world.reply_to(2, Request::Withdraw(DepositName { number: 1, digest: None }));
+        world.run_for(ms(30_000));
+        let is_searched = world.published() == (2, vec![1]);
+        assert_ne!(withdrawal.take().unwrap().is_ok(), is_searched);
+        seen += u32::from(is_searched);
+    }
+    assert!(seen > 0, "the scene did not come about");
 }

@@ -111,3 +111,25 @@ fn disks_of_a_history_that_was_given_up_bring_no_withdrawn_run_back_in_silence()
         assert_eq!(world.open_losses(), [Sighting::Removal(2)]);
     }
 }
+
+#[test]
+fn a_whole_machine_of_a_history_that_was_given_up_does_not_either() {
+    for (mut world, case) in worlds().zip(0..) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        world.replace(1, 2);
+        let abandoned = world.copy_disks();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.withdraw_number(1, None);
+        if case % 2 == 0 {
+            world.directory.begin_era();
+        }
+        world.nodes.iter_mut().zip(&abandoned).for_each(|(node, it)| node.tip = it.tip.clone());
+        world.start_lab_on(abandoned);
+        assert_eq!(world.open_losses(), [Sighting::Removal(2)]);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.withdraw_number(2, None);
+        assert_eq!(world.published(), (2, vec![1, 2]));
+    }
+}

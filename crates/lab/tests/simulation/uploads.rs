@@ -32,6 +32,13 @@ impl World {
                 UploadStep::Examine(digest, record) => {
                     let recorded = record.map(|it| it.reading.provenance);
                     let finding = world.examine(node, &upload, digest, recorded);
+                    let held = world.nodes[node].disk.reading_of(&digest);
+                    if let Some(provenance) = recorded.or(held) {
+                        let is_same = provenance.entries == upload.provenance.entries;
+                        is_same.then(|| {
+                            world.note_run_file((node, id), &upload, (digest, provenance))
+                        });
+                    }
                     return end(world, finding);
                 }
                 UploadStep::Compare(all) => {
@@ -45,9 +52,11 @@ impl World {
                 UploadStep::Restore(record) => (record.digest, record.reading.provenance),
             };
             world.nodes[node].running.as_mut().unwrap().requested.insert(file.0);
+            world.note_run_file((node, id), &upload, file);
             world.store_file(node, file, move |world, is_stored| {
                 let staged = Finding::Staged(files::describe_as(file.0, file.1));
-                end(world, if is_stored { staged } else { Finding::Failed })
+                let goes_on = is_stored && !world.gives_up((node, id));
+                end(world, if goes_on { staged } else { Finding::Failed })
             });
         });
     }

@@ -117,6 +117,11 @@ impl World {
             if losses.open().any(|it| matches!(it.what, Sighting::Deposits(_))) {
                 world.note_reported_loss(lab.0 as usize);
             }
+            for loss in losses.open() {
+                if let Sighting::Removal(number) = loss.what {
+                    world.note_reported_revival(id, number);
+                }
+            }
             let is_judged = reply.iter().all(|(_, mark)| *mark != LossMark::Suspected);
             let unjudged = DirectoryError::Unavailable("it cannot compare yet".into());
             is_judged.then(|| Losses::from_iter(reply)).ok_or(unjudged)
@@ -167,7 +172,9 @@ impl World {
                 let node = self.labs[lab][0];
                 self.count("adoptions");
                 self.at_node(node, move |world, node| {
-                    world.request(node, Request::Adopt, |_, _| ())
+                    if !world.would_adoption_double_a_run(node) {
+                        world.request(node, Request::Adopt, |_, _| ())
+                    }
                 });
             }
         }

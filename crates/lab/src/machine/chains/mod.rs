@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use directory::{LINK_STEM, RecordedDeposit, replacement_link};
 use library::Digest;
-use spectra::ShortDigest;
+use spectra::{ShortDigest, shorten};
 
 pub use self::earlier_releases::is_link_to;
 use super::ledger::Ledger;
@@ -26,6 +26,13 @@ use super::refusal::Refusal;
 
 /// The bytes of a link that name the replaced deposit.
 type Stem = [u8; LINK_STEM];
+
+/// The links to a deposit that is gone count from here. So a record tells whether its sender knew that.
+const FIRST_REVIVAL: u16 = 1 << 15;
+
+fn is_revival(link: ShortDigest) -> bool {
+    link[LINK_STEM..] >= FIRST_REVIVAL.to_be_bytes()[..]
+}
 
 fn stem(link: &[u8]) -> Stem {
     *link.first_chunk().expect("a link is longer than its stem")
@@ -178,7 +185,10 @@ impl<'a> Chains<'a> {
     pub fn taken_over_by(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
         let (link, old) = (link_of(new)?, self.predecessor(new)?);
         let is_meant = !earlier_releases::is_link_to(link, old) || self.was_meant(new, old);
-        (is_meant && !self.is_ended(link) && !self.spares(new, old, u32::MAX)).then_some(old)
+        // A restore has freed the digest that it names, and a later reading has got that.
+        let is_later = old.number > new.number && self.later(new.digest).contains(&old);
+        (is_meant && !is_later && !self.is_ended(link) && !self.spares(new, old, u32::MAX))
+            .then_some(old)
     }
 
     /// The records that name this very file.
@@ -255,10 +265,11 @@ impl<'a> Chains<'a> {
         self.listed(&self.index.replacements, stem(&link)).find(|it| link_of(it) == Some(link))
     }
 
-    /// The links to this file that have been closed or used, and then the one that is open.
-    pub fn links_to(self, old: Digest) -> impl Iterator<Item = ShortDigest> {
-        let mut has_ended = false;
-        (0..=u16::MAX).map(move |it| replacement_link(&old, it)).take_while(move |&link| {
+    /// The links of one kind to this file that have been closed or used, and then the one that is open.
+    pub fn links_to(self, old: Digest, revives: bool) -> impl Iterator<Item = ShortDigest> {
+        let (first, mut has_ended) = (if revives { FIRST_REVIVAL } else { 0 }, false);
+        let all = (0..FIRST_REVIVAL).map(move |it| replacement_link(&old, first + it));
+        all.take_while(move |&link| {
             let is_open = !self.is_closed(link) && self.user_of(link).is_none();
             !std::mem::replace(&mut has_ended, is_open)
         })
@@ -266,7 +277,17 @@ impl<'a> Chains<'a> {
 
     /// What a replacement of this file has in `replaces`, if it begins now.
     pub fn open_link(self, old: Digest) -> ShortDigest {
-        self.links_to(old).last().expect("there is a first link")
+        let is_live = self.ledger.record_of(&old).is_some_and(|it| self.is_live(it));
+        self.links_to(old, !is_live).last().expect("there is a first link")
+    }
+
+    /// Whether a record of the file `new` with this link must be from a history that was lost. The node
+    /// that withdrew a run may not have known how often its deposit had been kept.
+    pub fn is_called_off(self, new: Digest, link: ShortDigest) -> bool {
+        let is_run_ended = |old: &RecordedDeposit| {
+            !is_link_to(link, old) && !is_revival(link) && self.is_ended(shorten(&old.digest))
+        };
+        self.is_ended(link) || self.named_by(new, link).is_some_and(is_run_ended)
     }
 
     /// What the file `new` must have in `replaces` to replace `old`. A deposit that is gone needs the
@@ -289,7 +310,11 @@ impl<'a> Chains<'a> {
         let is_free = match self.named_by(new, link) {
             Some(old) if self.is_live(old) => self.heir(old.digest).is_none(),
             Some(old) => revives && self.live_instead_of(old.digest).next().is_none(),
-            None => revives,
+            // Unless that was withdrawn, an earlier reading may still be searched.
+            None => {
+                revives
+                    && self.ledger.withdrawn().iter().any(|it| stems_of(it).contains(&stem(&link)))
+            }
         };
         let is_open = !self.is_closed(link) && self.user_of(link).is_none();
         (is_free && is_open).then_some(()).ok_or(Refusal::ChainClosed)
@@ -299,7 +324,8 @@ impl<'a> Chains<'a> {
     pub fn is_obsolete(self, new: Digest, link: ShortDigest) -> bool {
         let is_published = |it: &RecordedDeposit| it.number <= self.ledger.published();
         let heir = self.named_by(new, link).and_then(|old| self.heir(old.digest));
-        self.is_ended(link) || self.user_of(link).into_iter().chain(heir).any(is_published)
+        self.is_called_off(new, link)
+            || self.user_of(link).into_iter().chain(heir).any(is_published)
     }
 
     /// See [`api::Removals::kept`].

@@ -2,11 +2,13 @@
 //! and the deposit that it replaces has one. So that deposit stays whole, while the replacement's
 //! file is lacking and once it is retired.
 
+use std::ops::RangeInclusive;
+
 use directory::{Publication, RecordedDeposit};
 use library::Digest;
 use spectra::shorten;
 
-use super::{Chains, is_link_to, link_of};
+use super::{Chains, is_link_to, is_revival, link_of};
 use crate::machine::marks::{Mark, start_of};
 
 impl<'a> Chains<'a> {
@@ -54,14 +56,18 @@ impl<'a> Chains<'a> {
     pub fn publishable(self, mut count: u32, is_whole: impl Fn(&Digest) -> bool) -> u32 {
         let published = self.ledger.published();
         for new in Vec::from_iter(self.unfinished(count)).into_iter().rev() {
-            // One that is retired, and not by the administrator, has been taken over already.
-            let is_at_stake =
-                |old: &RecordedDeposit| self.is_live(old) || self.is_closed(shorten(&old.digest));
-            if new.number > published
-                && self.is_live(new)
+            // One that has gone since, and not by a curator or the administrator, was taken over.
+            let is_taken_over = |old: &RecordedDeposit| {
+                !self.is_live(old)
+                    && !self.is_closed(shorten(&old.digest))
+                    && !link_of(new).is_some_and(is_revival)
+            };
+            if new.number <= published || self.taken_over_by(new).is_some_and(is_taken_over) {
+                break;
+            }
+            if self.is_live(new)
                 && !self.is_stopped(new)
                 && self.displaces(new, count)
-                && self.predecessor(new).is_some_and(is_at_stake)
                 && !self.candidates(new, count).iter().any(|it| is_whole(&it.digest))
             {
                 count = new.number - 1;
@@ -76,7 +82,7 @@ impl<'a> Chains<'a> {
         (self.ledger.is_withdrawn(&old.digest) && !is_link_to(link, old)).then_some(old.digest)
     }
 
-    /// See [`lost_replacements`](crate::machine::lost_replacements).
+    /// See [`chain_losses`](crate::machine::chain_losses).
     pub fn replaced_by_nothing(self) -> impl Iterator<Item = Digest> {
         let replaced = self.recorded_among(self.ledger.marks().replaced()).map(|it| it.digest);
         replaced.filter(move |&old| {
@@ -84,6 +90,26 @@ impl<'a> Chains<'a> {
                 && !self.is_closed(shorten(&old))
                 && self.replacements(old).all(|new| self.taken_over_by(new).is_none())
         })
+    }
+
+    /// The live deposits beyond this number that are published, and follow from an ended link to a
+    /// withdrawn run.
+    pub fn published_despite_withdrawal(self, after: u32) -> impl Iterator<Item = u32> {
+        let published = self.ledger.records_after(after);
+        let published = published.take_while(move |it| it.number <= self.ledger.published());
+        let late = published.filter(move |new| {
+            link_of(new).is_some_and(|link| self.is_called_off(new.digest, link))
+                && self.predecessor(new).is_some_and(|old| self.is_ended(shorten(&old.digest)))
+        });
+        let live = late.flat_map(move |new| self.candidates(new, self.ledger.published()));
+        live.map(|it| it.number)
+    }
+
+    /// The deposits that are gone for the sake of the replacements with these numbers.
+    pub fn gone_for(self, numbers: RangeInclusive<u32>) -> impl Iterator<Item = u32> {
+        let last = *numbers.end();
+        let replaced = numbers.filter_map(move |it| self.taken_over_by(self.ledger.record(it)?));
+        replaced.filter(move |old| old.number <= last && self.is_gone(old)).map(|old| old.number)
     }
 
     /// What the step that publishes so many deposits must withdraw, and for whose sake.

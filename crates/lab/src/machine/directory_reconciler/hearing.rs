@@ -142,7 +142,7 @@ impl DirectoryReconciler {
     /// publish them all. One that has run all along knows, unless the lab has more than two nodes.
     fn await_copies(
         &mut self,
-        inventory: &Inventory,
+        inventory: &mut Inventory,
         saver: &LedgerSaver,
         peers: &Peers,
         turn: &mut Turn,
@@ -152,6 +152,14 @@ impl DirectoryReconciler {
             None => return,
             Some(Ok(())) if inventory.unchecked_replacements().next().is_some() => return,
             Some(Ok(())) => self.to_publish = copies.count,
+            // A record goes back before its context, which a crash would then lose.
+            Some(Err(Refusal::Unsaved)) if self.standing.is_reconciled && peers.count() == 0 => {
+                let (ledger, kept) = (inventory.ledger(), page.count.max(self.to_publish));
+                if ledger.records_after(kept).any(|it| ledger.contexts().get(&it.digest).is_some())
+                {
+                    inventory.drop_unconfirmed(kept, turn);
+                }
+            }
             Some(Err(_)) if self.standing.is_reconciled && peers.count() < 2 => {}
             Some(Err(refusal)) => {
                 return self.fail(DirectoryError::Unavailable(refusal.to_string()), turn);

@@ -1,17 +1,19 @@
 //! How a pass gives the directory what it lacks, and confirms the lab.
 
+use std::collections::BTreeSet;
+
 use directory::{
     DepositPage, DirectoryError, MAX_DEPOSITS_AT_ONCE, Publication, RecordedDeposit, Restoration,
 };
 
 use super::{AfterRestoring, DirectoryReconciler, Stage};
-use crate::machine::directory_gaps;
 use crate::machine::directory_read::note_agreement;
 use crate::machine::inventory::Inventory;
 use crate::machine::peers::Peers;
 use crate::machine::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
 use crate::machine::rounds::Ticket;
 use crate::machine::turn::Turn;
+use crate::machine::{chain_losses, directory_gaps};
 
 impl DirectoryReconciler {
     /// A lone node that has just started numbers its generated deposits on the way, many in a call.
@@ -76,7 +78,7 @@ impl DirectoryReconciler {
         );
         // The next pass confirms the lab, when the ledger's file has the new numbers.
         let has_new_numbers = lost.first + lost.deposits.len() as u32 > ledger.count() + 1;
-        let has_no_loss = || inventory.chains().replaced_by_nothing().next().is_none();
+        let has_no_loss = || !chain_losses::has_any(inventory, &page);
         if page.is_confirmed && has_no_loss() || has_new_numbers || ledger.has_left() {
             return self.send(page, lost, has_new_numbers, inventory, turn);
         }
@@ -95,8 +97,9 @@ impl DirectoryReconciler {
         self.stage = Stage::PuttingBack(page, lost);
     }
 
-    pub fn is_giving_back(&self) -> bool {
-        matches!(self.stage, Stage::GivingBack(..))
+    /// What the pass has read, if it is giving back.
+    pub fn page_to_confirm(&self) -> Option<&DepositPage> {
+        if let Stage::GivingBack(page, ..) = &self.stage { Some(page) } else { None }
     }
 
     /// If the pass is giving back: its tickets at the two mirrors, which it asks for only once.
@@ -126,6 +129,10 @@ impl DirectoryReconciler {
         let (replaced, publication) =
             inventory.chains().with_retired(&page.retired).publication(self.to_publish);
         lost.withdrawn.extend(replaced);
+        // A peer may have told of these since the restoration was built.
+        let known = BTreeSet::from_iter(lost.withdrawn.iter().chain(&page.withdrawn).copied());
+        let gone = inventory.chains().gone_for(page.published + 1..=self.to_publish);
+        lost.withdrawn.extend(gone.filter(|it| !known.contains(it)));
         if ledger.has_left() {
             // A peer has just said so. Gateways would cover a lab that was confirmed now.
             self.stage = Stage::Idle;

@@ -1,9 +1,12 @@
 //! A curator has the files numbered that are [set aside](crate::machine::unnumbered) at this node.
 //! The order stands until the node stops, even if the request fails.
 
+use std::time::Instant;
+
 use library::Digest;
 
 use super::admission::Admission;
+use super::confirmation::DIRECTORY_TIMEOUT;
 use crate::machine::protocol::Response;
 use crate::machine::refusal::Refusal;
 use crate::machine::services::Services;
@@ -13,6 +16,8 @@ pub enum Adoption {
     Admitting(Admission),
     /// With the count of failures that came before.
     Numbering(Vec<Digest>, u64),
+    /// Lists show only what is published. The numbers stand even if that takes too long.
+    Publishing(Vec<u32>, Instant),
 }
 
 impl Adoption {
@@ -33,7 +38,9 @@ impl Adoption {
             *self = Adoption::Numbering(files, unnumbered.failures());
             turn.wake_at = Some(turn.now.monotonic);
         }
-        let Adoption::Numbering(files, failures) = self else { return None };
+        let Adoption::Numbering(files, failures) = self else {
+            return self.await_publication(services, turn);
+        };
         let (ledger, unnumbered) = (services.inventory.ledger(), &services.inventory.unnumbered);
         if ledger.has_left() || !services.reconciler.is_reconciled() {
             return Some(Err(if ledger.has_left() {
@@ -46,6 +53,19 @@ impl Adoption {
             let failure = unnumbered.failure.clone().filter(|(_, count)| count > failures);
             return failure.map(|(refusal, _)| Err(refusal));
         }
-        Some(Ok(Response::Adopted(files.iter().filter_map(|it| ledger.number_of(it)).collect())))
+        let numbers = files.iter().filter_map(|it| ledger.number_of(it)).collect();
+        *self = Adoption::Publishing(numbers, turn.after(DIRECTORY_TIMEOUT));
+        self.await_publication(services, turn)
+    }
+
+    fn await_publication(
+        &self,
+        services: &Services,
+        turn: &mut Turn,
+    ) -> Option<Result<Response, Refusal>> {
+        let Adoption::Publishing(numbers, deadline) = self else { return None };
+        let is_published = numbers.iter().all(|&it| it <= services.inventory.ledger().published());
+        (is_published || turn.has_reached(*deadline))
+            .then(|| Ok(Response::Adopted(numbers.clone())))
     }
 }

@@ -27,7 +27,9 @@ use crate::machine::turn::Turn;
 use crate::machine::upload_protocol::{
     Evidence, Finding, Link, Objection, Receipt, Sender, Upload, UploadOutcome, UploadStep,
 };
-use crate::machine::verdict::{Verdict, judge_copies, judge_upload, link_of, to_compare};
+use crate::machine::verdict::{
+    Verdict, is_refilling, judge_copies, judge_upload, link_of, to_compare,
+};
 
 /// For so long an upload is judged again and again. A client waits 15 s for a word.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -40,6 +42,8 @@ enum Stage {
     Recognising(Instant),
     Examining(Recognised),
     Learning(Recognised),
+    /// Another node has recorded a deposit, whose copy is on its way here.
+    Refilling,
     Comparing(Box<Judgement>),
     Staging(Option<LedgerState>),
     Discarding(Discarding),
@@ -159,6 +163,14 @@ impl Uploading {
             (Stage::Learning(found), Some(Finding::Learnt)) => {
                 self.judge(found, Evidence::default(), None, services, turn)
             }
+            (Stage::Refilling, None) if is_refilling(self.upload.sender, &services.inventory) => {
+                let deadline = *self.deadline.get_or_insert(turn.after(PATIENCE));
+                match turn.has_reached(deadline) {
+                    true => Err(Refusal::Refilling),
+                    false => Ok(Next::Wait(Stage::Refilling)),
+                }
+            }
+            (Stage::Refilling, None) => self.judge_again(turn),
             (Stage::Comparing(judgement), Some(Finding::Compared(comparison))) => {
                 let Judgement { found, reread, held, .. } = &*judgement;
                 let digest = held.as_ref().map_or(found.next, |it| it.digest);
@@ -269,8 +281,11 @@ impl Uploading {
             }
             (verdict, ..) => return Ok(self.decline(verdict, found, turn)),
         };
+        if is_refilling(self.upload.sender, inventory) {
+            return Ok(Next::Go(Stage::Refilling));
+        }
         let (all, judged_at) =
-            (to_compare(self.upload.sender, inventory)?, LedgerState::of(services));
+            (to_compare(self.upload.sender, inventory), LedgerState::of(services));
         // A read that has ended is part of this judgement.
         self.read.take_if(|it| services.reconciler.outcome(it.0, it.1, turn) == Some(Ok(())));
         // Two files that have both been staged must not wait for each other, nor a replacement for the

@@ -13,7 +13,6 @@ use library::{Digest, Likeness};
 use super::Verdict;
 use crate::machine::chains::{is_live, successor};
 use crate::machine::inventory::Inventory;
-use crate::machine::refusal::Refusal;
 use crate::machine::upload_protocol::{
     Comparison, Doubt, Objection, Sender, Standing, Suspect, ToCompare, Upload,
 };
@@ -21,21 +20,29 @@ use crate::machine::upload_protocol::{
 /// Fewer could name another deposit by chance.
 const LEAST_DIGITS: usize = 12;
 
-pub fn to_compare(sender: Sender, inventory: &Inventory) -> Result<ToCompare, Refusal> {
+/// Whether the log lacks a deposit that the upload must be compared with, and that a peer may have.
+pub fn is_refilling(sender: Sender, inventory: &Inventory) -> bool {
+    let is_sought = |(number, digest)| {
+        !inventory.holds(&digest)
+            && !inventory.ledger().is_withdrawn(&digest)
+            && !inventory.lost().contains(&number)
+    };
+    sender != Sender::Http && inventory.unsearchable().any(is_sought)
+}
+
+pub fn to_compare(sender: Sender, inventory: &Inventory) -> ToCompare {
     let ledger = inventory.ledger();
     let (mut held, withdrawn) = (Vec::new(), ledger.withdrawn().iter().copied().collect());
     if sender == Sender::Http {
-        return Ok(ToCompare { held, withdrawn });
+        return ToCompare { held, withdrawn };
     }
     for record in ledger.records_after(0).filter(|it| !ledger.is_withdrawn(&it.digest)) {
         if inventory.holds(&record.digest) {
             held.push((record.digest, Some(record.reading.provenance)));
-        } else if is_live(record, ledger) && !inventory.lost().contains(&record.number) {
-            return Err(Refusal::Refilling);
         }
     }
     held.extend(inventory.unnumbered.unsettled().map(|digest| (*digest, None)));
-    Ok(ToCompare { held, withdrawn })
+    ToCompare { held, withdrawn }
 }
 
 /// The upload would get this `digest`. `reread` is the deposit that it is known to replace.

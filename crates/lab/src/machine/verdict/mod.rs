@@ -12,7 +12,7 @@ use api::Replace;
 use directory::{NewDeposit, RecordedDeposit};
 use library::Digest;
 
-pub use self::copies::{judge_copies, to_compare};
+pub use self::copies::{is_refilling, judge_copies, to_compare};
 use super::inventory::Inventory;
 use super::recognition::Recognised;
 use super::refusal::Refusal;
