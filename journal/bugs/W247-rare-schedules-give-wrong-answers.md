@@ -4,9 +4,7 @@ They came among about 100,000 schedules of the lab's simulation, and are open. E
 
 | Test and seed | What happens | What we guess |
 |---|---|---|
-| `they_do_so_too_if_runs_are_replaced`, 5007244 | A run is searched twice | A backup's uncommitted tail has two records of a chain without the one between them. The model of tails may allow more than a real log does |
 | `no_run_loses_its_last_reading_in_silence`, 5019053 | A withdrawn run is searched | A first reading from other files had lost its number, and was adopted after the withdrawal. A node adopts such a file without comparing its scans |
 | The same, 4085115 | A file of a withdrawn run stays on a disk | Not traced |
-| `they_do_so_too_if_runs_are_replaced`, 5050712 | A number that an answer had counted gets another content | Not traced |
 
-The seeds give other schedules after a change to the machine.
+Two more are fixed, as [W330](W330-tail-has-half-a-chain.md) and [W331](W331-full-disk-renumbers-a-counted-deposit.md). The seeds give other schedules after a change to the machine.

@@ -6,12 +6,13 @@
 //!
 //! - A leader logs an entry that names a number only if that record is final in its own state, or a
 //!   majority still follows it. So no such tail publishes, withdraws or retires the wrong file.
+//!   Nor does it commit an upload that was judged against records which it lacks.
 //! - A lab whose ledger differs from records that are not final has them dropped, if it is the later.
 
 use spectra::{Bins, LabId};
 
 use super::lab::Lab;
-use super::{Command, LabChange, State, VOLUME, VolumeId};
+use super::{Command, LabChange, RecordsChange, State, VOLUME, VolumeId};
 use crate::DirectoryError;
 
 impl Lab {
@@ -30,10 +31,17 @@ impl State {
     /// If so, its sender may have the number from a later leader, and mean another file by it. Other
     /// requests that name a number wait for a majority in any case.
     pub fn may_misread(&self, command: &Command) -> bool {
-        let Command::ForLab { lab, change: LabChange::Publish(count), .. } = command else {
+        let (Command::ForLab { lab, change, .. }
+        | Command::ChangeRecords { lab, change: RecordsChange::ByLab(_, change), .. }) = command
+        else {
             return false;
         };
-        *count > self.labs.get(lab).map_or(0, |lab| lab.final_count())
+        let named = match change {
+            LabChange::Publish(count) => *count,
+            LabChange::Commit(_, condition, _) => condition.records.unwrap_or(0),
+            _ => 0,
+        };
+        named > self.labs.get(lab).map_or(0, |lab| lab.final_count())
     }
 
     pub(super) fn may_unseal(&self, id: LabId) -> bool {

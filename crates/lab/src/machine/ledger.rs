@@ -43,6 +43,8 @@ pub struct Ledger {
     numbers: HashMap<Digest, u32>,
     /// The directory is known to have published so many of the records. Only the tip saves that.
     published: u32,
+    /// The file has had so many of them. This node has published no other.
+    saved: u32,
     /// In the order in which the directory retired them.
     retired: Arc<[u32]>,
     retired_set: BTreeSet<u32>,
@@ -95,7 +97,7 @@ impl Ledger {
         retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
         ledger.set_retired(&retired);
         ledger.unsaved.clear();
-        ledger.unsaved_bars.clear();
+        ledger.note_saved();
         let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
         ledger.agreements.truncate(ledger.count());
         ledger.checked = CheckedReadings::at_start(ledger.agreements());
@@ -155,6 +157,13 @@ impl Ledger {
             _ => None,
         });
         self.unsaved_bars = later.collect();
+        let new = self.unsaved.iter().filter(|fact| matches!(fact, Fact::Recorded(_))).count();
+        self.saved = self.saved.max(self.count().saturating_sub(new as u32));
+    }
+
+    /// No answer can have counted a later record, in a lab of one node.
+    pub fn perhaps_published(&self) -> u32 {
+        self.saved.max(self.published)
     }
 
     /// Whether a restart would forget this [bar](Self::bars).
@@ -227,7 +236,7 @@ impl Ledger {
         dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
-        self.published = self.published.min(count);
+        (self.published, self.saved) = (self.published.min(count), self.saved.min(count));
         self.agreements.truncate(count);
         self.checked.truncate(count);
         self.contexts.truncate(count, &dropped);

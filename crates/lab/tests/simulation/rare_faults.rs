@@ -1,10 +1,11 @@
-//! Open bugs that about one random schedule in a million reaches.
+//! Scenes that hardly any random schedule reaches.
 
 use directory::LabChange;
+use spectra::LabId;
 
 use crate::files::{PRECURSORS, digest};
 use crate::two_histories::{EMPTY, worlds};
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 
 fn lab_of(nodes: usize) -> World {
     worlds().find(|world| world.nodes.len() == nodes).unwrap()
@@ -43,4 +44,40 @@ fn a_late_write_under_a_lost_key_loses_no_context() {
     world.change_lab(0, None, LabChange::Name(vec![(digest(1), late)])).unwrap();
     world.start_lab_on(empty);
     assert_eq!(world.first_machine().context_of(&digest(1)).unwrap().context, given);
+}
+
+#[test]
+fn a_deposed_leader_logs_no_replacement_of_a_record_that_it_has_missed() {
+    let mut seen = 0;
+    for mut world in worlds() {
+        world.save([1]);
+        world.depose_leader();
+        for (old, new) in [(1, 2), (2, 3)] {
+            let link = world.link_to_file(old);
+            world.begin_replacing(0, link, new, "");
+            world.run_until(|it| it.first_machine().record_of(&digest(new)).is_some());
+        }
+        let tail = world.directory.backups[EMPTY + 1].ledger(LabId(0), 0).unwrap().deposits;
+        let tail = Vec::from_iter(tail.iter().map(|it| it.digest));
+        assert_ne!(tail, [1, 3].map(digest), "the run has two readings");
+        seen += u32::from(tail == [digest(1)]);
+    }
+    assert!(seen > 0, "the scene did not come about");
+}
+
+#[test]
+fn a_full_disk_takes_no_number_from_a_deposit_whose_publication_got_no_reply() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 1) {
+        world.save([1]);
+        let link = world.link_to_file(1);
+        world.begin_replacing(0, link, 2, "mouse");
+        world.run_until(|it| it.first_machine().record_of(&digest(2)).is_some());
+        world.cuts.insert((Host::Directory, Host::Node(0)), world.now + ms(2000));
+        world.run_until(|it| it.published().0 == 2);
+        world.nodes[0].is_disk_full = true;
+        world.directory.restore(EMPTY);
+        world.directory.begin_era();
+        world.run_for(ms(15_000));
+        assert_eq!(world.directory.present_history(0), [1, 2].map(digest));
+    }
 }

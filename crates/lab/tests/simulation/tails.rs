@@ -57,7 +57,7 @@ impl World {
         }
     }
 
-    fn depose_leader(&mut self) {
+    pub fn depose_leader(&mut self) {
         trace!(self, "fault: the directory's leader is cut off");
         let directory = &mut self.directory;
         directory.tails.applied.insert(directory.backups.len(), directory.state.clone());

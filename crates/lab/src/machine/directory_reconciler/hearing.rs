@@ -154,7 +154,8 @@ impl DirectoryReconciler {
             Some(Ok(())) => self.to_publish = copies.count,
             // A record goes back before its context, which a crash would then lose.
             Some(Err(Refusal::Unsaved)) if self.standing.is_reconciled && peers.count() == 0 => {
-                let (ledger, kept) = (inventory.ledger(), page.count.max(self.to_publish));
+                let ledger = inventory.ledger();
+                let kept = page.count.max(ledger.perhaps_published());
                 if ledger.records_after(kept).any(|it| ledger.contexts().get(&it.digest).is_some())
                 {
                     inventory.drop_unconfirmed(kept, turn);
