@@ -217,7 +217,9 @@ async fn the_disk_of_one_aggregator_gives_a_revoked_lab_back() {
     let leaf = lab.mesh.plan.nodes[lab.mesh.plan.nodes_of(0)[0].leaves[0]].name.clone();
     let backup = back_up_with_keepers(&lab).await;
     admin(&lab, "revoke-lab lab-0000").await;
-    await_saved(&lab, &leaf, "").await;
+    // The file has no lab's name, so a later revocation shows that it has this one.
+    admin(&lab, &format!("revoke-certificate {GATEWAY}")).await;
+    await_saved(&lab, &leaf, GATEWAY).await;
     kill_all(&mut lab);
     lab.restore_directory(backup);
     lab.mesh.restart(&leaf).unwrap();
