@@ -21,6 +21,8 @@ class OwnLab:
         self.link, self.is_late = Link(address, key, SEARCH), False
         self.era: int | None = None
         self.replies: list[tuple[float, bytes]] = []
+        self.bars: list[str] = []
+        """The peptide of each bar that it has been sent."""
         self.hits_for: Callable[[list[Query], int], bytes] = lambda spectra, ordinal: b""
         self.version = (first := self.link.receive())[:1]
         self.send(b"\x03\x00\x01" + number(lab) + b"\x00\x02\x00\x00")
@@ -77,7 +79,12 @@ class OwnLab:
         while at < len(packed):
             precursor, charge, peaks, high = struct.unpack_from("<IBBB", packed, at + 4)
             spectra.append((packed[at], precursor / 1e5, charge, peaks))
-            at += 11 + 3 * peaks + high
+            has_bars, at = packed[at + 3] >> 7, at + 11 + 3 * peaks + high
+            if has_bars:
+                bars = Reader(packed[at + 1:at + 1 + packed[at]])
+                at += 1 + len(bars.data)
+                while bars.at < len(bars.data):
+                    self.bars.append(bars.raw(bars.raw(4)[0]).decode())
         due = time.monotonic() + (budget_ms / 1000 - 0.04) * self.is_late
         reply = b"\x00" + number(request) + b"\x01" + number(ordinal) + b"\x00" + blob(self.hits_for(spectra, ordinal)) + b"\x00\x00\x00\x00"
         self.replies.append((due, reply))
