@@ -44,6 +44,7 @@ fn bars_change_no_answer_and_need_no_repair() {
 
 #[test]
 fn a_bar_whose_hit_is_retired_or_lost_hides_nothing() {
+    static BARS: AtomicUsize = AtomicUsize::new(0);
     for_each_seed(961_000..963_000, |mesh| {
         let mut mesh = with_replicates(mesh);
         mesh.labs_keep_up = true;
@@ -53,11 +54,38 @@ fn a_bar_whose_hit_is_retired_or_lost_hides_nothing() {
                 strike(&mut mesh, node);
             }
             let (search, vouches) = (standard_search(&mut mesh), mesh.random.random());
-            let sent = send_with(&mut mesh, search, &[0], vouches, true);
+            let sent = send_with(&mut mesh, search, &[], vouches, true);
             mesh.run_for(ms(3000));
             check_owed(&mesh, &sent);
         }
+        BARS.fetch_add(mesh.bars_seen.len(), Relaxed);
     });
+    assert!(BARS.load(Relaxed) > 1000 || is_replay());
+}
+
+#[test]
+fn a_read_that_retires_a_deposit_after_the_bars_have_left_costs_no_hit_and_no_lab() {
+    static BARS: AtomicUsize = AtomicUsize::new(0);
+    for_each_seed(965_000..967_000, |mesh| {
+        let mut mesh = with_replicates(mesh);
+        mesh.labs_keep_up = true;
+        let ((queries, options), cut_off) = (standard_search(&mut mesh), mesh.now + ms(4000));
+        let route = |mesh: &Mesh, is_tentative| {
+            let params =
+                BatchParams { options: options.clone(), is_tentative, ..Default::default() };
+            view_of(mesh).route(params, PackedBatch::new(&queries), &Selection::default())
+        };
+        let id = mesh.submit(route(&mesh, true), cut_off);
+        mesh.run_for(ms(700));
+        BARS.fetch_add(mesh.bars_seen.len(), Relaxed);
+        let lab = mesh.random.random_range(0..mesh.labs.len());
+        (0..3).for_each(|_| mesh.retire(lab));
+        let read = route(&mesh, false);
+        assert!(mesh.at_gateway(|gateway, now| gateway.renew(id, read, now)));
+        mesh.run_for(ms(4000));
+        assert_eq!(check(&mesh, &Sent { id, queries, options, cut_off, fresh_counts: None }), []);
+    });
+    assert!(BARS.load(Relaxed) > 1000 || is_replay());
 }
 
 #[test]

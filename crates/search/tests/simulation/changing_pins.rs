@@ -27,7 +27,7 @@ fn send_as_a_gateway_does(mesh: &mut Mesh, vouches: bool, is_read: bool) -> (Sen
     send_with(mesh, search, &[0, 0, 300_000, 707_107, 1_000_000], vouches, is_read)
 }
 
-/// The same for this search, with each guess drawn from `guesses`.
+/// The same for this search, with each guess drawn from `guesses`. With any, the batch is hurried.
 pub fn send_with(
     mesh: &mut Mesh,
     (queries, options): (Vec<Query>, SearchOptions),
@@ -47,8 +47,8 @@ pub fn send_with(
     let owe =
         |lab: &Lab| Pin { retired: lab.recorded().retired * u32::from(is_read), ..lab.recorded() };
     let mut owed = Vec::from_iter(mesh.labs.iter().map(owe));
-    let guess = |_| *guesses.choose(&mut mesh.random).unwrap();
-    let guesses = queries.iter().map(guess).collect();
+    let guesses = queries.iter().filter_map(|_| guesses.choose(&mut mesh.random).copied());
+    let guesses = guesses.collect();
     let id = mesh.submit(Batch { guesses, ..route(&old, true, false) }, cut_off);
     for require_lease in [vouches.then_some(true), is_read.then_some(false)].into_iter().flatten() {
         pass_time(mesh);
