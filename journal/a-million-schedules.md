@@ -18,4 +18,4 @@ A schedule takes 15 ms of a busy core when it is optimised, and 18 ms in the dev
 | The next 30,000 | The second half of W242, and two causes of [W131](bugs/W131-rare-schedules-do-not-recover.md). The simulated operator also adopted copies that the curators' API asks about |
 | The next 130,000 | [W243](bugs/W243-withdrawal-misses-a-keeping.md), [W244](bugs/W244-restoration-misses-a-peers-news.md), [W245](bugs/W245-full-disk-and-restore-lose-a-context.md), [W246](bugs/W246-reading-replaces-its-own-successor.md), and two more causes of W131 |
 | The next 70,000 | Two runs that were doubled by an adoption (W246), and what is still open of W131 |
-| The next 100,000 | [W247](bugs/W247-rare-schedules-give-wrong-answers.md), which is open. So a million do not pass yet |
+| The next 100,000 | [W247](bugs/W247-rare-schedules-give-wrong-answers.md), which had four causes |

@@ -13,7 +13,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
-| W247 | [A few schedules with restores still double or revive a run](W247-rare-schedules-give-wrong-answers.md) |
 | W131 | [A few schedules with replacements do not end at rest](W131-rare-schedules-do-not-recover.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
@@ -73,6 +72,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W240 | [A replacement that was lost or retired erased the deposit that it was to replace](W240-lost-replacement-erases-the-old-deposit.md) |
 | W241 | [A run had no reading after a restore, and nobody was told](W241-withdrawal-outlasts-its-replacement.md) |
 | W242 | [The disks of a history that was given up brought a withdrawn run back in silence](W242-abandoned-disks-revive-a-run.md) |
+| W247 | [A few schedules doubled or revived a run](W247-rare-schedules-give-wrong-answers.md) |
+| W340 | [A file that had lost its number doubled a run, or brought a withdrawn one back](W340-displaced-file-revives-a-run.md) |
+| W341 | [A withdrawal left the file of a replacement that was retired meanwhile](W341-withdrawal-misses-a-retired-replacement.md) |
 | W243 | [A withdrawal that had missed a keeping was confirmed while its run stayed searched](W243-withdrawal-misses-a-keeping.md) |
 | W244 | [A restored directory got a replacement without the withdrawal of its old deposit](W244-restoration-misses-a-peers-news.md) |
 | W245 | [A full disk, a restore and a crash published a deposit without its context](W245-full-disk-and-restore-lose-a-context.md) |

@@ -58,14 +58,8 @@ impl Comparer {
         let from_log = sample_reader(driver);
         let looking = storage.blocking(move |disk| {
             let (own, of_run) = &*hashes;
-            let with_reading = |(digest, recorded): (Digest, Option<_>)| {
-                Some((digest, recorded.or_else(|| disk.library.reading_of(&digest))?.entries))
-            };
-            let held = Vec::from_iter(held.into_iter().filter_map(with_reading));
-            let held = disk.held_index.compare(&held, from_log, own, of_run)?;
-            let withdrawn = Vec::from_iter(withdrawn.into_iter().map(|digest| (digest, None)));
-            let kept = |digest: &Digest| disk.withdrawn_hashes.read(digest);
-            let withdrawn = disk.withdrawn_index.compare(&withdrawn, kept, own, of_run)?;
+            let Comparison { held, withdrawn, .. } =
+                disk.compare_scans(ToCompare { held, withdrawn }, from_log, (own, of_run))?;
             let mut namesakes = Vec::from_iter(held.keys().copied());
             namesakes.retain(|digest| is_namesake(disk, &request, digest));
             Ok::<_, library::Error>(Comparison { held, withdrawn, namesakes, ..comparison })

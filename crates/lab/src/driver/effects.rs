@@ -4,15 +4,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use directory::{DirectoryClient, DirectoryError, Losses, Publication, Reading, Restoration};
-use library::{Digest, Error, Library};
+use library::{Digest, Error, Library, SpectrumHashes};
 use spectra::LabId;
 
 use crate::machine::{
-    Action, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, RecordTerms,
-    UnprovenDeposit,
+    Action, Comparison, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, RecordTerms,
+    Refusal, ToCompare, UnprovenDeposit,
 };
 use crate::replication::link::LinkError;
 use crate::replication::peer::Peer;
+use crate::replication::withdrawn_hashes::{Gathered, gather};
 use crate::storage::Storage;
 
 /// An index of fewer spectra is built in seconds. The lab waits for it, so it gives way to nothing.
@@ -166,6 +167,10 @@ impl Effects {
             Action::Describe(purpose, digests) => {
                 Event::Described(purpose, self.describe(digests, progress).await)
             }
+            Action::CompareScans(digest, all) => {
+                let found = self.compare_scans(digest, all, progress).await;
+                Event::ScansCompared(found)
+            }
             Action::SaveLedger { facts, replaces } => {
                 let saving = storage.blocking(move |disk| match replaces {
                     true => disk.ledger_file.replace(&facts),
@@ -241,6 +246,34 @@ impl Effects {
             }
         }
         files
+    }
+
+    async fn compare_scans(
+        &self,
+        digest: Digest,
+        ToCompare { held, withdrawn }: ToCompare,
+        progress: &impl ProgressSink,
+    ) -> Result<Comparison, Refusal> {
+        let unreadable = |error: Error| {
+            tracing::warn!(%error, "cannot compare the scans of a file");
+            Refusal::Unreadable
+        };
+        let gathering = gather(&self.storage, &self.peers, withdrawn.clone(), true);
+        let Gathered { lacking, silent } = gathering.await.map_err(unreadable)?;
+        if !lacking.is_empty() && !silent.is_empty() {
+            return Err(Refusal::NoPeer);
+        }
+        let files = Vec::from_iter(held.iter().map(|it| it.0).chain([digest]));
+        let comparing = self.storage.blocking(move |disk| {
+            let own = disk.library.spectrum_hashes(&digest)?.sorted();
+            let from_log =
+                |it: &_| disk.library.spectrum_hashes(it).map(SpectrumHashes::into_sample);
+            disk.compare_scans(ToCompare { held, withdrawn }, from_log, (&own, &[]))
+        });
+        let found = comparing.await;
+        let is_gone = |it: &Digest| !self.storage.library.holds(it);
+        files.into_iter().filter(is_gone).for_each(|it| progress.file(it));
+        found.map_err(unreadable)
     }
 
     async fn install(

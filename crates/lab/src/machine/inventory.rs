@@ -209,9 +209,11 @@ impl Inventory {
         fits
     }
 
-    /// Gives up the numbers beyond `count`. Their files will be adopted.
+    /// Gives up the numbers beyond `count`. Their files will be adopted, unless they have
+    /// [rivals](super::rivals).
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
         let files = Vec::from_iter(self.ledger.records_after(count).map(|it| start_of(&it.digest)));
+        self.ledger.mark(Mark::Forked(count));
         files.into_iter().for_each(|file| self.ledger.mark(Mark::Displaced(file)));
         self.drop_unconfirmed(count, turn);
     }

@@ -59,6 +59,7 @@ mod recognition;
 mod refill;
 mod refusal;
 mod requests;
+mod rivals;
 mod rounds;
 mod saver;
 mod services;
@@ -323,6 +324,7 @@ impl LabMachine {
             Event::Described(DescribeReason::Checking, files) => {
                 upkeep.file_check.on_described(&files, inventory, turn)
             }
+            Event::ScansCompared(found) => upkeep.adopter.rivals.on_compared(found),
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
             Event::TipSaved(outcome) => services.tip.on_saved(outcome, inventory.ledger_mut()),

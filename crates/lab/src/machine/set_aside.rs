@@ -1,6 +1,6 @@
 //! Looks after the files that are [set aside](super::unnumbered). One whose number a ledger has
-//! given up may have a receipt, and is adopted. One of a withdrawn run is erased, and so is one
-//! that another upload has taken the place of.
+//! given up may have a receipt, and is adopted unless it has a [rival](super::rivals). One of a
+//! withdrawn run is erased, and so is one that another upload has taken the place of.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -67,15 +67,17 @@ impl SetAsideReview {
             let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
             let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
             let is_displaced = inventory.ledger().marks().has(Mark::Displaced(start_of(&digest)));
-            if is_displaced && link.is_none_or(|it| chains.admit(digest, it, true).is_ok()) {
-                inventory.unnumbered.order_adoption(digest);
+            let is_free = link.is_none_or(|it| chains.admit(digest, it, true).is_ok());
+            let closed = link.filter(|&it| chains.is_closed(it));
+            if is_displaced && is_free && inventory.unnumbered.offer_for_adoption(digest) {
                 turn.wake_at = Some(turn.now.monotonic);
             } else if is_obsolete
-                || !has_loss && (is_unwanted || is_of_withdrawn_file(provenance, inventory))
+                || !has_loss
+                    && (is_unwanted || is_of_withdrawn_file(provenance, is_displaced, inventory))
             {
                 self.discarder.add(digest);
                 self.reviewed = None;
-            } else if let Some(link) = link.filter(|&it| chains.is_closed(it)) {
+            } else if let Some(link) = closed {
                 links.end_later(link);
             }
         }
@@ -100,9 +102,12 @@ impl SetAsideReview {
 }
 
 /// Whether it was converted from the same file as a withdrawn deposit that nothing has replaced.
-fn is_of_withdrawn_file(own: Provenance, inventory: &Inventory) -> bool {
+/// One that `is_displaced` may have revived a deposit of its own history, and have a receipt.
+fn is_of_withdrawn_file(own: Provenance, is_displaced: bool, inventory: &Inventory) -> bool {
     let ledger = inventory.ledger();
-    let mut retired = ledger.retired().iter().filter_map(|&number| ledger.record(number));
+    let known = if is_displaced { ledger.marks().shared_by_all_histories() } else { 0 };
+    let retired = ledger.retired().iter().filter(|&&number| number > known);
+    let mut retired = retired.filter_map(|&number| ledger.record(number));
     own.replaces.is_none()
         && own.converted.is_some()
         && retired.any(|it| {

@@ -10,6 +10,7 @@ pub mod old_machines;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
+mod scans;
 pub mod tip_file;
 pub mod withdrawn_hashes;
 pub mod write_watch;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use api::{Answer, Replace};
-use library::Digest;
+use library::{Digest, Likeness};
 use rand::prelude::*;
 use spectramesh_lab::machine::*;
 
@@ -32,7 +32,16 @@ impl CopyModel {
         self.scans.insert(file, 1 << (SCANS + u32::from(nth)));
     }
 
-    pub fn overlap(&self, one: &Digest, other: &Digest) -> bool {
+    pub fn compare(&self, file: &Digest, all: ToCompare) -> Comparison {
+        let alike = |it: Digest| self.overlap(file, &it).then_some((it, Likeness::Scans));
+        Comparison {
+            held: all.held.into_iter().filter_map(|it| alike(it.0)).collect(),
+            withdrawn: all.withdrawn.into_iter().filter_map(alike).collect(),
+            ..Comparison::default()
+        }
+    }
+
+    fn overlap(&self, one: &Digest, other: &Digest) -> bool {
         self.scans.get(one).zip(self.scans.get(other)).is_some_and(|(one, other)| one & other != 0)
     }
 }

@@ -467,3 +467,29 @@ fn a_withdrawal_that_has_missed_a_keeping_takes_no_replacement_for_a_revival() {
     }
     assert!(seen > 0, "the scene did not come about");
 }
+
+#[test]
+fn a_withdrawal_erases_a_replacement_that_is_recorded_and_retired_meanwhile() {
+    let mut seen = 0;
+    for (mut world, case) in worlds().filter(|it| it.nodes.len() == 3).zip(0..) {
+        world.save([1]);
+        let link = world.link_to_file(1);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.promises[0].asked_to_retire.insert(digest(2));
+        let name = DepositName { number: 1, digest: None };
+        let request = [Request::WithdrawFile(digest(1)), Request::Withdraw(name)][case % 2].clone();
+        // The directory's answer waits for the node, which then withdraws the deposit alone.
+        let reply = world.reply_to(2, request);
+        world.run_for(ms(1));
+        world.nodes[2].paused_until = world.now + ms(1500);
+        world.run_for(ms(100));
+        world.begin_replacing(0, link, 2, "");
+        world.run_for(ms(900));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        seen += u32::from(world.directory.state.apply(retirement).is_ok());
+        world.run_for(ms(30_000));
+        reply.take().unwrap().unwrap();
+        assert!(world.nodes.iter().all(|it| it.disk.files.is_empty()));
+    }
+    assert!(seen > 1, "the scene did not come about");
+}

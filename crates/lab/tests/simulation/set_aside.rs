@@ -7,7 +7,41 @@ use crate::files::{describe, digest};
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{World, ms};
 
+fn converted(bytes: u8, origin: u8) -> Provenance {
+    let converted = Some(Provenance::name_conversion(&[bytes; 32], Some(&[origin; 32])));
+    Provenance { converted, ..Provenance::default() }
+}
+
 impl World {
+    /// File 1 gets the next number, and the whole mesh goes back. `meanwhile` happens in the new
+    /// history. Then the old disks turn up, with the files that they lack.
+    fn displace_first_file(&mut self, meanwhile: impl Fn(&mut World)) {
+        let (backup, earlier) = self.back_up_all();
+        self.save_conversion(1);
+        let mut abandoned = self.copy_disks();
+        self.go_back(backup, earlier);
+        self.start_lab();
+        meanwhile(self);
+        for (file, stored) in &self.nodes[0].disk.files {
+            abandoned.iter_mut().for_each(|disk| disk.write_file(*file, stored.provenance));
+        }
+        self.start_lab_on(abandoned);
+        self.run_for(ms(15_000));
+    }
+
+    /// All of these have the same source and scans, and no question is asked.
+    fn save_conversion(&mut self, file: u8) {
+        self.copies.share_scan(digest(file), 0);
+        let reply = self.begin_upload(0, (digest(file), converted(file, 7)), Default::default());
+        self.run_for(ms(3000));
+        reply.take().unwrap().unwrap();
+    }
+
+    fn withdraw_file_as(&mut self, file: u8, number: u32) {
+        self.promises[0].asked_to_withdraw.insert(digest(file));
+        self.withdraw_number(number, None);
+    }
+
     fn set_aside_at_the_first_node(&self) -> Vec<library::Digest> {
         self.first_machine().set_aside().copied().collect()
     }
@@ -55,10 +89,6 @@ fn a_log_without_its_ledger_keeps_the_lab_damaged_until_the_curator_decides() {
 
 #[test]
 fn a_withdrawal_erases_the_unfinished_uploads_of_its_run_and_no_others() {
-    let converted = |bytes, origin| Provenance {
-        converted: Some(Provenance::name_conversion(&[bytes; 32], Some(&[origin; 32]))),
-        ..Provenance::default()
-    };
     for mut world in worlds() {
         world.deposit_as(0, digest(1), converted(1, 7));
         world.run_for(ms(3000));
@@ -91,5 +121,41 @@ fn a_file_that_is_sent_again_while_it_is_discarded_gets_no_receipt_without_being
         );
         world.run_for(ms(5000));
         world.save([1]);
+    }
+}
+
+#[test]
+fn a_file_that_has_lost_its_number_doubles_no_deposit_unless_its_curator_says_so() {
+    for mut world in worlds() {
+        world.displace_first_file(|world| world.save_conversion(2));
+        assert_eq!(world.directory.present_history(0), [digest(2)]);
+        assert_eq!(world.set_aside_at_the_first_node(), [digest(1)]);
+        world.ask(Request::Adopt);
+        assert_eq!(world.directory.present_history(0), [2, 1].map(digest));
+    }
+}
+
+#[test]
+fn a_file_that_has_lost_its_number_is_erased_if_its_run_was_withdrawn_since() {
+    for mut world in worlds() {
+        world.displace_first_file(|world| {
+            world.save_conversion(2);
+            world.withdraw_file_as(2, 1);
+        });
+        assert_eq!(world.directory.present_history(0), [digest(2)]);
+        assert!(world.nodes.iter().all(|it| it.disk.files.is_empty()));
+    }
+}
+
+#[test]
+fn a_file_that_has_lost_its_number_is_adopted_beside_a_copy_and_kept_if_it_has_revived_one() {
+    for (mut world, revives) in worlds().zip([false, true].into_iter().cycle()) {
+        world.save_conversion(2);
+        if revives {
+            world.withdraw_file_as(2, 1);
+        }
+        world.displace_first_file(|world| world.save([3]));
+        assert_eq!(world.directory.present_history(0).contains(&digest(1)), !revives);
+        assert!(world.nodes[0].disk.files.contains_key(&digest(1)));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use library::{Digest, Likeness};
+use library::Digest;
 use spectra::Provenance;
 use spectramesh_lab::machine::*;
 
@@ -87,12 +87,6 @@ impl World {
         let model = running.uploads.get_mut(&id).unwrap();
         let recorded = running.machine.records().map(|it| it.digest);
         model.lacked = recorded.filter(|it| all.held.iter().all(|held| held.0 != *it)).collect();
-        let alike =
-            |it: Digest| scans.overlap(&model.upload.bytes, &it).then_some((it, Likeness::Scans));
-        Comparison {
-            held: all.held.into_iter().filter_map(|it| alike(it.0)).collect(),
-            withdrawn: all.withdrawn.into_iter().filter_map(alike).collect(),
-            ..Comparison::default()
-        }
+        scans.compare(&model.upload.bytes, all)
     }
 }

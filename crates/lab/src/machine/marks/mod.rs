@@ -38,6 +38,8 @@ pub enum Mark {
     Retired(DigestStart),
     /// The file has had such a number, and so perhaps a receipt.
     Displaced(DigestStart),
+    /// A ledger has given up its numbers beyond this one.
+    Forked(u32),
     /// It was withdrawn because a replacement was published.
     Replaced(DigestStart),
     /// It was retired, and a restored directory was given its record without its bins.
@@ -107,6 +109,12 @@ impl Marks {
     pub fn replaced(&self) -> impl Iterator<Item = DigestStart> {
         let read = |it| if let Mark::Replaced(file) = it { Some(file) } else { None };
         self.run(Mark::Replaced(DigestStart::default()), read)
+    }
+
+    /// How many deposits came before all files that were [displaced](Mark::Displaced).
+    pub fn shared_by_all_histories(&self) -> u32 {
+        let read = |it| if let Mark::Forked(count) = it { Some(count) } else { None };
+        self.run(Mark::Forked(0), read).next().unwrap_or(0)
     }
 
     pub fn binless(&self) -> impl Iterator<Item = DigestStart> {

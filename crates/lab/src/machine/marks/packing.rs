@@ -24,6 +24,7 @@ static KINDS: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(|| {
         ("binless", new(5)),
         ("tip-unsaved", new(6)),
         ("displaced", new(7)),
+        ("forked", new(34)),
         ("replaced", new(24)),
         ("hashed", new(16)),
         ("retired", old(3)),
@@ -44,6 +45,7 @@ impl Mark {
             Mark::Kept(link) => ("kept", link.into()),
             Mark::Retired(file) => ("retired", file.into()),
             Mark::Displaced(file) => ("displaced", file.into()),
+            Mark::Forked(count) => ("forked", count.to_le_bytes().into()),
             Mark::LostContext(file, ContextVersion { counter, author }) => (
                 "lost-context",
                 [&file[..], &counter.to_le_bytes(), &author.to_le_bytes()].concat(),
@@ -73,6 +75,7 @@ impl Mark {
             "kept" => Mark::Kept(*bytes.first_chunk()?),
             "retired" => Mark::Retired(*bytes.first_chunk()?),
             "displaced" => Mark::Displaced(*bytes.first_chunk()?),
+            "forked" => Mark::Forked(u32::from_le_bytes(*bytes.first_chunk()?)),
             "lost-context" => {
                 let (&file, version) = bytes.split_first_chunk()?;
                 Mark::LostContext(file, earlier::version_in(*version.first_chunk()?))

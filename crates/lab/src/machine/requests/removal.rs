@@ -6,7 +6,8 @@
 //! 3. That is [secured](Securing). It needs a second node even if its port refuses connections,
 //!    since a firewall does so too for a node that runs.
 //! 4. If that shows a replacement which was recorded meanwhile, the curator is refused. The
-//!    deposit is then searched until that one is.
+//!    deposit is then searched until that one is. If the withdrawal takes that replacement along, it
+//!    goes back to step 2.
 //! 5. The links are ended, and the curator is told when that is secured too.
 //!
 //! Each node erases a withdrawn deposit by itself. The files of a lab that leaves stay: they are
@@ -97,9 +98,9 @@ impl Removal {
             | (&Stage::Hearing(digest, _), _) => digest,
             (Stage::Closing(digest, links, next, _), removed) => {
                 let chains = services.inventory.chains();
-                let is_left = |it: &&_| is_live(it, services.inventory.ledger());
-                let is_file = matches!(removed, Removed::File(_));
-                if !is_file || !chains.later(*digest).iter().any(is_left) {
+                let ledger = services.inventory.ledger();
+                let taken = self.taken_along(*digest, &services.inventory);
+                if taken.iter().all(|it| ledger.is_withdrawn(it)) {
                     let is_revived = chains.user_of(*next).is_some()
                         && links.iter().all(|&it| chains.user_of(it).is_none())
                         && !matches!(removed, Removed::Replacements(_));
@@ -129,18 +130,17 @@ impl Removal {
     /// Returns the files whose replacements must be called off.
     fn enter(&self, digest: Digest, inventory: &mut Inventory) -> Result<Vec<Digest>, Refusal> {
         let (ledger, chains) = (inventory.ledger(), inventory.chains());
-        let mut gone = chains.earlier(digest);
         match self.removed {
             Removed::Replacements(_) => {
                 return self.refuse_replaced(digest, inventory).map(|()| vec![digest]);
             }
-            Removed::File(_) => gone.extend(chains.later(digest)),
+            Removed::File(_) => {}
             // An earlier release may have left it searched beside another, and it can go alone.
             _ if refuse_removed(&digest, ledger).is_ok() && chains.heir(digest).is_none() => {}
             _ => self.refuse_replaced(digest, inventory)?,
         }
-        gone.extend(chains.same_run(digest).into_iter().filter(|it| !is_live(it, ledger)));
-        let files = BTreeSet::from_iter(gone.iter().map(|it| it.digest).chain([digest]));
+        let mut files = self.taken_along(digest, inventory);
+        files.insert(digest);
         tracing::info!(digest = library::hex(&digest), "withdrawing a deposit");
         for file in &files {
             // This node may have missed the deposit, and those that have it may be down.
@@ -152,6 +152,19 @@ impl Removal {
             inventory.withdraw(*file);
         }
         Ok(files.into_iter().collect())
+    }
+
+    /// The other readings that are withdrawn with this one. Only a withdrawal erases a retired one.
+    fn taken_along(&self, digest: Digest, inventory: &Inventory) -> BTreeSet<Digest> {
+        let (ledger, chains) = (inventory.ledger(), inventory.chains());
+        let mut gone = match self.removed {
+            Removed::Replacements(_) => return BTreeSet::new(),
+            Removed::File(_) => chains.later(digest),
+            _ => Vec::new(),
+        };
+        gone.extend(chains.earlier(digest));
+        gone.extend(chains.same_run(digest).into_iter().filter(|it| !is_live(it, ledger)));
+        gone.iter().map(|it| it.digest).collect()
     }
 
     /// A replacement is not withdrawn by its predecessor's number, because a curator who repeats an

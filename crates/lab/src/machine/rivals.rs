@@ -1,0 +1,96 @@
+//! A file that has lost its number was judged in another history of the lab. A deposit that has its
+//! scans, and that its sender could not have been asked about, is its *rival*.
+//!
+//! **A node adopts such a file by itself only if it has no rival.** Otherwise it stays
+//! [set aside](super::unnumbered), since only a curator can say whether both are meant.
+
+use std::collections::BTreeSet;
+
+use directory::NewDeposit;
+use library::{Digest, Likeness};
+
+use super::inventory::Inventory;
+use super::marks::{Mark, start_of};
+use super::protocol::Action;
+use super::refusal::Refusal;
+use super::services::Services;
+use super::submission::LedgerState;
+use super::turn::Turn;
+use super::upload_protocol::{Comparison, Sender, ToCompare};
+use super::verdict::{is_refilling, to_compare};
+
+/// For one file at a time.
+#[derive(Default)]
+pub struct RivalSearch {
+    /// The file that was last compared, and with which ledger.
+    latest: Option<(Digest, LedgerState)>,
+    /// Nothing while that is under way.
+    found: Option<Result<Comparison, Refusal>>,
+}
+
+pub enum Rivalry {
+    /// For as long as the ledger stays so.
+    None(LedgerState),
+    With(Digest),
+}
+
+impl RivalSearch {
+    pub fn step(
+        &mut self,
+        file: &NewDeposit,
+        services: &Services,
+        turn: &mut Turn,
+    ) -> Option<Result<Rivalry, Refusal>> {
+        let (inventory, now) = (&services.inventory, LedgerState::of(services));
+        let is_comparing = self.latest.is_some() && self.found.is_none();
+        if is_comparing || now.era.is_none() || is_refilling(Sender::Command, inventory) {
+            return None;
+        }
+        let may_be_rival = may_be_rival(file, inventory);
+        if self.latest != Some((file.digest, now)) {
+            let ToCompare { mut held, mut withdrawn } =
+                to_compare(Sender::Command, inventory).without_unnumbered();
+            held.retain(|it| may_be_rival(&it.0));
+            let marks = inventory.ledger().marks();
+            withdrawn.retain(|it| may_be_rival(it) && marks.has(Mark::Hashed(start_of(it))));
+            (self.latest, self.found) = (Some((file.digest, now)), None);
+            turn.act(Action::CompareScans(file.digest, ToCompare { held, withdrawn }));
+            return None;
+        }
+        let Comparison { held, withdrawn, .. } = match self.found.as_ref()? {
+            Ok(comparison) => comparison,
+            Err(refusal) => {
+                let refusal = refusal.clone();
+                *self = RivalSearch::default();
+                return Some(Err(refusal));
+            }
+        };
+        let alike = held.iter().chain(withdrawn).filter(|it| *it.1 == Likeness::Scans);
+        // The source stands in for the scans of a deposit that has been lost.
+        let lost = inventory.lost().iter().filter_map(|&it| inventory.ledger().record(it));
+        let lost = lost.filter(|it| file.reading.provenance.has_origin_of(&it.reading.provenance));
+        let rival = alike.map(|it| *it.0).chain(lost.map(|it| it.digest)).find(may_be_rival);
+        Some(Ok(rival.map_or(Rivalry::None(now), Rivalry::With)))
+    }
+
+    pub fn on_compared(&mut self, found: Result<Comparison, Refusal>) {
+        self.found = Some(found);
+    }
+}
+
+/// No other reading of its own run is, nor a live deposit that every history has had.
+fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Digest) -> bool + 'a {
+    let (ledger, chains, link) =
+        (inventory.ledger(), inventory.chains(), file.reading.provenance.replaces);
+    let old = link.and_then(|it| chains.named_by(file.digest, it)).map(|it| it.digest);
+    let named = [file.digest].into_iter().chain(old);
+    let mut run = BTreeSet::from_iter(named.clone());
+    run.extend(named.flat_map(|it| chains.same_run(it)).map(|it| it.digest));
+    let shared = ledger.marks().shared_by_all_histories();
+    move |other| match ledger.number_of(other) {
+        _ if run.contains(other) => false,
+        Some(number) => number > shared || ledger.is_withdrawn(other),
+        // It may be an earlier reading, which has lost its record too.
+        None => link.is_none(),
+    }
+}
