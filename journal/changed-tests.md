@@ -795,3 +795,25 @@ Each verdict is by somebody who had not written the change. Most changes follow 
 
 **Nobody else has read these:** the probes of old data, which now stop the mesh before they upgrade it; the Rust tests that went with the guards for 0.3.0; the deletions in `verdict/tests.rs`, and those of resealing;
 the new staging of S0's probes, of three probes of `peers` and of the probes that CI's first runs found unstaged; and the stricter forms of T4, T6 and T8.
+
+## From the witnesses for restarts to the sightings
+
+A second reader, who wrote none of them, compared every test that lost a line between 936c44f8 and 6bac8522. Those that are not listed only gained cases, or follow a renamed function or a new field.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `the_revival_of_a_reading_that_was_never_searched_leaves_no_earlier_one` | It retires the earlier deposit itself (W240) | **Weaker, and mended.** Nothing tried the revival while that deposit is live. It is refused, and the test now requires that |
+| The simulation's excuse for a withdrawn run's file that stays | It is new, for [an inherent limit](../docs/reference/inherent-limits.md) | **Too wide, and mended.** It asked the machine under test whether the file names a deposit. It now asks the directory's records |
+| Its excuses for receipts behind a lost replacement, and for a withdrawal whose marks are lost | They are new | **Weaker,** and accepted. Each needs a lost disk, and the first also a lost tip or a reported loss |
+| Its excuse for a run with no reading | The lab must have reported that loss | Stricter |
+| `a_batch_with_little_time_asks_all_labs_at_once` | It asks for 11 hits | **Weaker, and mended.** It tries a standard search again too |
+| `busy_labs_all_wait_for_the_wave_with_or_without_guesses` | A small batch waits too, on purpose | **It had lost its check of the wait, which is back** |
+| `a_wave_is_urgent_if_it_is_small_or_is_waited_for` | A wave of 250 that is waited for is now urgent | Accepted. The default wave has grown past the old limit of 32 |
+| `among_idle_labs_no_batch_takes_longer_than_its_farthest_lab` | It begins after 20 batches | Stricter: every later batch must be quick, and not only the second hundred |
+| `each_deposit_is_read_once_and_the_tables_stay_few_and_small` | 22 bytes a spectrum for 13 | **Looser,** and accepted as the cost of W260 |
+| `restore_directory` in `harness/operated_mesh.py` | It also takes a replica that waits for the keepers | As strict. Such a replica used to pass for healthy (W301) |
+| `nameless_entries_crowd_matches_out` | The warning names the lab in other words, and the endpoint is asked too | Stricter |
+| The directory's `random_faults.rs` | Each seed runs with and without witnesses | Stricter. The old runs draw the same faults |
+| The index's `exactness.rs` and `extremes.rs` | Half of the random queries have bars, and the damage has a stream of its own | As strict |
+| K21 in `bugs.toml` | An open bug became a limit | It never had a test |
+| `the_disk_of_one_aggregator_gives_a_revoked_lab_back`, just after | It waits until the leaf has saved a later revocation | As strict. The old wait was met before the lab's revocation had come, and the assertions are the same |

@@ -5,11 +5,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{DepositPage, extend_running_hash, replacement_link};
+use directory::{DepositPage, LINK_STEM, extend_running_hash, replacement_link};
 use library::Digest;
 use rand::prelude::*;
 use search::Member;
-use spectra::{History, LabId};
+use spectra::{History, LabId, ShortDigest};
 use spectramesh_lab::machine::{DepositName, Fact, Mark, Refusal, Request, RequestId};
 
 use crate::checker::Promises;
@@ -319,12 +319,13 @@ impl World {
         let disks = || self.labs[lab].iter().map(|&node| &self.nodes[node].disk);
         let (history, losses) = (self.directory.present_history(lab), self.promises[lab].losses);
         // See "A withdrawal does not erase" among the inherent limits.
-        let machine = &self.nodes[self.labs[lab][0]].running.as_ref().unwrap().machine;
         let is_unrelated = |(digest, file): &(&Digest, &StoredFile)| {
+            let names_no_record = |link: ShortDigest| {
+                history.iter().all(|it| replacement_link(it, 0)[..LINK_STEM] != link[..LINK_STEM])
+            };
             self.promises[lab].has_lost_a_disk
                 && !history.contains(digest)
-                && file.provenance.replaces.is_some()
-                && machine.replaced_by_upload(**digest, file.provenance).is_none()
+                && file.provenance.replaces.is_some_and(names_no_record)
         };
         self.chains.of(lab).find_map(|(number, run)| {
             let is_gone = |it| run.withdrawal == Some(losses) && run.digests.contains(it);

@@ -393,6 +393,11 @@ fn the_revival_of_a_reading_that_was_never_searched_leaves_no_earlier_one() {
         let retire = |number| Command::RetireDeposit { lab: "lab-0".into(), number };
         assert!(world.directory.state.apply(retire(1)).is_err(), "a recorded successor wins");
         world.directory.state.apply(retire(2)).unwrap();
+        world.run_for(ms(20_000));
+        let machine = world.first_machine();
+        let revival = machine.revival_of(2).map(|it| it.1);
+        let beside_the_first = machine.link_to(digest(3), digest(2), revival, None);
+        assert_eq!(beside_the_first, Err(Refusal::ChainClosed));
         world.retire_first_deposit();
         world.replace(2, 3);
         assert_eq!(world.published(), (3, vec![1, 2]));

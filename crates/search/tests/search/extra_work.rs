@@ -478,11 +478,12 @@ fn a_gateway_holds_only_so_many_batches() {
 
 #[test]
 fn a_batch_with_little_time_asks_all_labs_at_once() {
-    for (time, asked_at_once) in [(ms(930), 7), (ms(400), 50)] {
+    for (time, k, asked_at_once) in
+        [(ms(930), 10, 7), (ms(400), 10, 50), (ms(930), 11, 7), (ms(400), 11, 50)]
+    {
         let (mut gateway, view, now) = gateway(LABS);
         let packed = PackedBatch::new(&[query()]);
-        // Idle labs would not wait for the wave of a standard search.
-        let options = spectra::SearchOptions { k: 11, ..Default::default() };
+        let options = spectra::SearchOptions { k, ..Default::default() };
         let params = BatchParams { options, ..BatchParams::default() };
         gateway.submit(view.route(params, packed, &Selection::default()), now + time, now);
         let commands = gateway.poll(now);

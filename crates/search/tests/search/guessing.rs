@@ -228,6 +228,7 @@ fn busy_labs_all_wait_for_the_wave_with_or_without_guesses() {
         assert!(learnt.guess > 0 && first.guess == 0);
         for seen in [learnt, first] {
             assert_eq!(seen.far_regions(), [(SEARCH_MS + queue_ms, 600_000); 3]);
+            assert_eq!(seen.took_ms, 340 + SEARCH_MS + 2 * queue_ms);
             assert!(!seen.was_repaired);
         }
     }
