@@ -350,6 +350,7 @@ async fn an_adoption_that_is_refused_accepts_no_loss() {
     let output = curator.command("lab settle --adopt --accept-loss --revive 0").output().await;
     let said = String::from_utf8(output.unwrap().stdout).unwrap();
     assert!(said.contains("goes on, although it has lost"), "{said}");
+    curator.await_holding(1).await;
     assert_eq!(curator.list().await.deposits.len(), 1);
 }
 
