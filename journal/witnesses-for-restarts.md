@@ -29,6 +29,12 @@ They keep their names, so a recovery that is cut short can be repeated. Whatever
 
 *A leader's snapshot is acknowledged before the log ends there.* So the witness drops every earlier end before the snapshot is installed.
 
+*A pledge can be taken back, until the slot has the new era's entries.* A replica that pledges and then crashes may take its old name again, beside a member that the recovery left out.
+The new era then has no majority, and so no command: none is proposed before its members are committed. A log with an unused era loses to a higher one.
+
+**A test by somebody else** ran real processes for 45 minutes in all, in ten meshes of three or five replicas, with deposits, withdrawals and revocations. It drew 540 faults: crashes, orderly shutdowns, lost witnesses, old and empty disks, moves to another `witness_dir` and back, and in three meshes replicas of 0.4.0.
+Replicas took their seats again 16 times, and recovered without a slot over 30 times. No serving replica had an old revision, no number changed, nothing came back, and no node reported a loss.
+
 ## Options
 
 | Option | Why not |

@@ -15,10 +15,11 @@ use crate::{Delta, DirectoryClient, HeldRevocations, LossMark, Witness};
 
 /// Between two writes, and between two calls about the same labs.
 const PAUSE: Duration = Duration::from_secs(1);
-/// A page waits for so long for the verdicts on its labs, which are missing from answers until then.
+/// A page waits for so long for the verdicts on its labs, or else until the directory answers at all.
+/// The labs that have none are missing from answers.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-pub struct SeenHistories(watch::Sender<Seen>);
+pub struct SeenHistories(watch::Sender<Seen>, DirectoryClient);
 
 struct Seen {
     witness: Witness,
@@ -48,8 +49,8 @@ impl SeenHistories {
         let witness = Witness::new((histories, removals), held.losses());
         let seen = watch::Sender::new(Seen { witness, due: BTreeSet::new() });
         tokio::spawn(keep_saved(path, seen.subscribe()));
-        tokio::spawn(keep_asking(directory, seen.clone()));
-        SeenHistories(seen)
+        tokio::spawn(keep_asking(directory.clone(), seen.clone()));
+        SeenHistories(seen, directory)
     }
 
     pub fn on_rewind(&self) {
@@ -73,7 +74,19 @@ impl SeenHistories {
         });
         if !new.is_empty() {
             let are_judged = |seen: &Seen| !seen.witness.doubted().any(|lab| new.contains(&lab));
-            let _ = timeout(PATIENCE, self.0.subscribe().wait_for(are_judged)).await;
+            let verdicts = async { _ = self.0.subscribe().wait_for(are_judged).await };
+            // Only a later page would end the doubts, and a silent directory sends none. So until it
+            // answers, this page counts as not read.
+            let any_answer = async {
+                sleep(PATIENCE).await;
+                while self.1.era_ends().await.is_err_and(|error| error.is_transient()) {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                () = verdicts => {}
+                () = any_answer => {}
+            }
         }
         let witness = &self.0.borrow().witness;
         Withheld {
