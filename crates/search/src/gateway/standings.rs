@@ -153,7 +153,9 @@ impl Standings {
             let target = targets.next_if(|target| target.ordinal == ordinal);
             let (own, is_told) = (&older[ordinal], is_read && viewed.is_confirmed);
             let is_same = own.is_same_as(viewed);
-            let is_one_history = is_told && own.is_confirmed && !lab.is_of_another_era;
+            // A lab that was left out has had no pin. Its count was the view's, and not that of `as_of`.
+            let is_one_history =
+                is_told && own.is_confirmed && !lab.is_of_another_era && !lab.is_left_out;
             // A lab cannot vouch for a retirement that the administrator has made.
             let stands_alone = || lab.has_vouched && own.retired.starts_with(&viewed.retired);
             let joined = if is_same || !is_one_history { None } else { viewed.joined(own) };

@@ -151,3 +151,33 @@ fn a_lab_that_stalls_before_its_repair_costs_no_other_lab() {
         assert!(missing.iter().all(|&lab| lab == 0), "{:?}", mesh.answers[&id].1.missing);
     });
 }
+
+#[test]
+fn a_lab_that_one_view_leaves_out_is_covered_at_just_the_count_that_was_asked() {
+    for_each_seed(56_000..57_000, |mut mesh| {
+        mesh.labs_keep_up = true;
+        let counts = mesh.labs.iter().map(|lab| (lab.name.clone(), lab.deposits / 2));
+        let selection = Selection { as_of: Some(counts.collect()), ..Selection::default() };
+        let queries = Vec::from_iter((0..3).map(|band| lab::spectrum(&mut mesh.random, band)));
+        let (options, cut_off) = (lab::options(&mut mesh.random), mesh.now + ms(3000));
+        let route = |mesh: &mut Mesh, is_tentative, withheld_share| {
+            let mut view = view_of(mesh);
+            let withheld = mesh.labs.iter().filter(|_| mesh.random.random_bool(withheld_share));
+            view.set_withheld(withheld.map(|lab| (lab.id, Reason::Unproven)));
+            let params =
+                BatchParams { options: options.clone(), is_tentative, ..Default::default() };
+            view.route(params, PackedBatch::new(&queries), &selection)
+        };
+        let tentative = route(&mut mesh, true, 0.5);
+        let id = mesh.submit(tentative, cut_off);
+        pass_time(&mut mesh);
+        change_labs(&mut mesh);
+        let read = route(&mut mesh, false, 0.0);
+        assert!(mesh.at_gateway(|gateway, now| gateway.renew(id, read, now)));
+        mesh.run_for(ms(3000));
+        for member in mesh.answers[&id].1.roster.iter() {
+            assert_eq!(member.deposits, selection.as_of.as_ref().unwrap()[&*member.name]);
+        }
+        assert_eq!(check(&mesh, &Sent { id, queries, options, cut_off, fresh_counts: None }), []);
+    });
+}
