@@ -13,7 +13,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | O21 | [`status` exits with 0 while a node in a lab's `peers` is down](O21-status-passes-a-lab-whose-peer-is-down.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
-| W131 | [A few schedules with replacements do not end at rest](W131-rare-schedules-do-not-recover.md) |
 | P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
@@ -84,6 +83,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W292 | [A node that lost `peers.json` forgot a peer that was dropped](W292-lost-list-forgets-a-dropped-peer.md) |
 | W293 | [A grant with `--lift` ended a removal even if it then failed](W293-failed-grant-lifts-a-removal.md) |
 | W294 | [A gateway that was short of CPU completed nothing, and refused late](W294-gateway-short-of-cpu-collapses.md) |
+| W131 | [A few schedules with replacements did not end at rest](W131-rare-schedules-do-not-recover.md) |
 | W330 | [A deposed leader's log had a replacement without the one before it, and a restore doubled the run](W330-tail-has-half-a-chain.md) |
 | W331 | [A full disk made a lone node give up a number that answers had counted](W331-full-disk-renumbers-a-counted-deposit.md) |
 | W360 | [A search with `as_of` covered later deposits of a lab that its first view had left out](W360-as-of-covers-later-deposits.md) |

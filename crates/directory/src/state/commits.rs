@@ -3,6 +3,8 @@
 //! A replacement is such a deposit, and its record decides: the deposit that it names has no other
 //! successor, and is withdrawn in the step that publishes it. Since level 17.
 
+use std::collections::BTreeSet;
+
 use net::Level;
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId, ShortDigest};
@@ -120,11 +122,18 @@ impl State {
         retired: &[u32],
         count: u32,
     ) {
-        let removed = [retired, withdrawn].concat();
-        let is_due = |&old: &u32| {
-            self.unpublished_successor(id, old, count).is_none_or(|new| removed.contains(&new))
-        };
-        withdrawn.retain(|old| self.labs[&id].confirmed_at.is_none() || is_due(old));
+        if self.labs[&id].confirmed_at.is_none() {
+            return;
+        }
+        // The latest first, since a replacement's own withdrawal may have to wait too.
+        let mut due = BTreeSet::new();
+        for &old in BTreeSet::from_iter(&*withdrawn).into_iter().rev() {
+            let successor = self.unpublished_successor(id, old, count);
+            if successor.is_none_or(|new| due.contains(&new) || retired.contains(&new)) {
+                due.insert(old);
+            }
+        }
+        withdrawn.retain(|old| due.contains(old));
     }
 
     /// The administrator would take a run for gone that is about to be searched under a new number.
@@ -228,6 +237,21 @@ mod tests {
         let step = crate::Publication { count: 2, heirs: vec![2] }.with(replaced);
         assert_eq!(change(state, step), Err(DirectoryError::Outdated));
         assert_eq!(state.ledger(LAB, 0).unwrap().retired, [2]);
+    }
+
+    #[test]
+    fn a_withdrawal_waits_for_the_last_of_several_replacements() {
+        let state = &mut at_level(Level::THIRD);
+        state.confirm(LAB);
+        for old in 1..3 {
+            let new = file(old + 1, Some(replacement_link(&[old; 32], 0)));
+            commit(state, 0, Some(old.into()), new).unwrap();
+        }
+        for (withdrawn, gone) in [(vec![1, 2], vec![]), (vec![1, 2, 3], vec![1, 2, 3])] {
+            let removal = Restoration { withdrawn, ..Default::default() };
+            change(state, LabChange::Restore(removal, 1)).unwrap();
+            assert_eq!(state.ledger(LAB, 0).unwrap().retired, gone);
+        }
     }
 
     #[test]

@@ -50,6 +50,10 @@ use rand::Rng;
 
 use self::world::{World, ms};
 
+/// The system's takes a seventh of a schedule's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const USUAL_SEEDS: Range<u64> = 0..3000;
 
 type Tally = BTreeMap<&'static str, u64>;

@@ -72,8 +72,9 @@ fn a_full_disk_takes_no_number_from_a_deposit_whose_publication_got_no_reply() {
         let link = world.link_to_file(1);
         world.begin_replacing(0, link, 2, "mouse");
         world.run_until(|it| it.first_machine().record_of(&digest(2)).is_some());
-        world.cuts.insert((Host::Directory, Host::Node(0)), world.now + ms(2000));
-        world.run_until(|it| it.published().0 == 2);
+        world.cuts.insert((Host::Directory, Host::Node(0)), world.now + ms(5000));
+        world.run_for(ms(4000));
+        assert_eq!(world.published(), (2, vec![1]), "the scene did not come about");
         world.nodes[0].is_disk_full = true;
         world.directory.restore(EMPTY);
         world.directory.begin_era();

@@ -416,6 +416,27 @@ fn an_emptied_node_and_a_stale_one_do_not_outvote_a_receipt() {
 }
 
 #[test]
+fn a_node_that_has_never_restarted_gives_up_a_number_that_was_never_published() {
+    for mut world in labs_of_three() {
+        world.record_at_the_first_node_alone();
+        for (one, other) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+            world.cuts.insert((Host::Node(one), Host::Node(other)), world.now + ms(2000));
+        }
+        world.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
+        world.nodes[0].paused_until = world.now + ms(25_000);
+        world.directory.restore(EMPTY);
+        world.directory.begin_era();
+        world.run_for(ms(12_000));
+        world.deposit(1, digest(2));
+        world.run_until(|world| !world.directory.present_history(0).is_empty());
+        (1..3).for_each(|node| world.stop_node(node, false));
+        world.directory.begin_era();
+        world.start_lab();
+        world.await_recovery();
+    }
+}
+
+#[test]
 fn two_numbers_that_were_never_published_need_no_operator() {
     for mut world in labs_of_three() {
         world.lose_the_first_nodes_record();

@@ -111,7 +111,8 @@ pub struct DirectoryReconciler {
     marks: MarkReads,
     /// As of the node's first read, or later.
     pub losses: Losses,
-    /// The deposits of the tip with which the node started.
+    /// The deposits of the tip with which the node started. One that had none gets an empty one when
+    /// it has checked its ledger, which from then on has whatever its tip has.
     tip: Option<History>,
     peers: usize,
     pub founded_in: Option<Era>,
@@ -294,6 +295,7 @@ impl DirectoryReconciler {
     fn succeed(&mut self, page: &DepositPage, inventory: &mut Inventory, turn: &Turn) {
         assert!(inventory.ledger().count() >= page.count, "the ledger has all the page's records");
         inventory.ledger_mut().join();
+        self.tip.get_or_insert_default();
         self.reconcile(page.era);
         self.era = self.standing.numbered_in;
         self.recorded = (self.to_publish, page.withdrawn.len());
