@@ -14,7 +14,7 @@ use super::chains::{is_link_to, link_of};
 use super::contexts::VersionedContext;
 use super::contexts::versions::copied;
 use super::inventory::Inventory;
-use super::ledger::absent_from;
+use super::ledger::{Ledger, absent_from};
 use super::links::{close_run, end, links_to_end};
 use super::marks::{Mark, start_of};
 use super::requests::confirmation::Securing;
@@ -45,6 +45,7 @@ impl ChainUpkeep {
         if !services.reconciler.has_read() || services.inventory.ledger().has_left() {
             return;
         }
+        note_erased_contexts(services.inventory.ledger_mut());
         let chains = services.inventory.chains();
         for number in Vec::from_iter(chains.unfinished(u32::MAX).map(|it| it.number)) {
             stop_or_inherit(number, &mut services.inventory);
@@ -138,14 +139,33 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
             inventory.ledger_mut().mark(Mark::Ended(link));
         }
         inventory.withdraw(digest);
-    } else if let Some(old) = chains.taken_over_by(new).filter(|it| !ledger.is_withdrawn(&it.digest))
-        && let Some(latest) = ledger.contexts().get(&old.digest)
-        && latest.version == copied(latest.version)
+    } else if let Some(old) = chains.inherits_from(new)
         // 0.3.0 counted the versions of each deposit apart, so a context that it gave must stay.
         && !(is_earlier && ledger.contexts().known(&digest).is_some())
     {
-        let inherited = VersionedContext { digest, ..latest.clone() };
-        inventory.ledger_mut().take_context(&inherited);
+        let latest = ledger.contexts().get(&old.digest);
+        let latest = latest.filter(|it| it.version == copied(it.version));
+        let inherited = latest.map(|it| VersionedContext { digest, ..it.clone() });
+        let is_erased = ledger.is_withdrawn(&old.digest) && ledger.is_retired(old.number);
+        let erased = ledger.marks().lost_contexts(&old.digest).max().filter(|_| is_erased);
+        let ledger = inventory.ledger_mut();
+        inherited.iter().for_each(|it| ledger.take_context(it));
+        erased.into_iter().for_each(|version| ledger.contexts_mut().expect(digest, version));
+    }
+}
+
+/// Until a withdrawal has ended its links, a replacement may come back from a lost history. If the
+/// context is erased by then, this tells whether that has missed a correction.
+fn note_erased_contexts(ledger: &mut Ledger) {
+    let is_open = |it: &&VersionedContext| {
+        let (marks, link) = (ledger.marks(), shorten(&it.digest));
+        marks.has_exactly(Mark::Closed(link)) && !marks.has_exactly(Mark::Ended(link))
+    };
+    let erased = ledger.contexts().of_withdrawn().filter(is_open);
+    let copies = erased.filter(|it| ledger.is_typed() && it.version == copied(it.version));
+    for mark in Vec::from_iter(copies.map(|it| Mark::LostContext(start_of(&it.digest), it.version)))
+    {
+        ledger.mark(mark);
     }
 }
 

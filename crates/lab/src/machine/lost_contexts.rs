@@ -1,6 +1,7 @@
 //! Keeps in the ledger that a context is lost. Otherwise only the directory's encrypted copy says
 //! so, and a restore may take that away.
 
+use super::chains::is_live;
 use super::contexts::versions::copied;
 use super::ledger::Ledger;
 use super::marks::{Mark, start_of};
@@ -16,7 +17,7 @@ pub fn note(ledger: &mut Ledger) {
 
 /// For a ledger that has just been read, or has heard its peers.
 pub fn recall(ledger: &mut Ledger) {
-    let live = ledger.records_after(0).filter(|it| !ledger.is_retired(it.number));
+    let live = ledger.records_after(0).filter(|it| is_live(it, ledger));
     let noted = live.flat_map(|it| {
         ledger.marks().lost_contexts(&it.digest).map(move |version| (it.digest, version))
     });

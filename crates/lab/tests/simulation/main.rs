@@ -19,6 +19,7 @@ mod faults;
 mod files;
 mod frozen_node;
 mod gateway;
+mod late_inheritance;
 mod lost_numbers;
 mod lost_policy;
 mod lost_replacements;

@@ -4,6 +4,7 @@ use directory::LabChange;
 use spectra::LabId;
 
 use crate::files::{PRECURSORS, digest};
+use crate::replacing::giving;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
 
@@ -69,12 +70,11 @@ fn a_deposed_leader_logs_no_replacement_of_a_record_that_it_has_missed() {
 fn a_full_disk_takes_no_number_from_a_deposit_whose_publication_got_no_reply() {
     for mut world in worlds().filter(|it| it.nodes.len() == 1) {
         world.save([1]);
-        let link = world.link_to_file(1);
-        world.begin_replacing(0, link, 2, "mouse");
+        world.begin_upload(0, (digest(2), Default::default()), giving("mouse"));
         world.run_until(|it| it.first_machine().record_of(&digest(2)).is_some());
         world.cuts.insert((Host::Directory, Host::Node(0)), world.now + ms(5000));
         world.run_for(ms(4000));
-        assert_eq!(world.published(), (2, vec![1]), "the scene did not come about");
+        assert_eq!(world.published(), (2, vec![]), "the scene did not come about");
         world.nodes[0].is_disk_full = true;
         world.directory.restore(EMPTY);
         world.directory.begin_era();

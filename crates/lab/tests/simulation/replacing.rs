@@ -23,7 +23,7 @@ fn context(text: &str) -> DepositContext {
     DepositContext::decode(text).unwrap()
 }
 
-fn giving(text: &str) -> GivenContext {
+pub fn giving(text: &str) -> GivenContext {
     GivenContext { context: context(text), ..Default::default() }
 }
 
@@ -68,14 +68,14 @@ impl World {
         self.reply_to(0, Request::SetContext(subject, context(text)))
     }
 
-    fn reply_to(&mut self, node: NodeId, request: Request) -> Reply {
+    pub fn reply_to(&mut self, node: NodeId, request: Request) -> Reply {
         let reply = Reply::default();
         let own = reply.clone();
         self.request(node, request, move |_, outcome| *own.borrow_mut() = Some(outcome));
         reply
     }
 
-    fn context_of_file(&self, file: u8) -> DepositContext {
+    pub fn context_of_file(&self, file: u8) -> DepositContext {
         self.first_machine()
             .context_of(&digest(file))
             .map(|it| it.context.clone())

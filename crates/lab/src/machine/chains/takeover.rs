@@ -76,6 +76,15 @@ impl<'a> Chains<'a> {
         count
     }
 
+    /// The deposit whose corrections it still takes. A curator's withdrawal may yet lose against it.
+    pub fn inherits_from(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
+        let (link, old) = (link_of(new)?, self.taken_over_by(new)?);
+        let is_overtaking =
+            new.number > self.ledger.published() && self.is_closed(shorten(&old.digest));
+        let is_revival = is_revival(link) && !is_link_to(link, old);
+        (!is_revival && (is_overtaking || !self.ledger.is_withdrawn(&old.digest))).then_some(old)
+    }
+
     /// The deposit that has just been withdrawn for this one's sake.
     pub fn just_replaced_by(self, new: &RecordedDeposit) -> Option<Digest> {
         let (link, old) = (link_of(new)?, self.taken_over_by(new)?);

@@ -75,6 +75,11 @@ impl Contexts {
         self.held.iter().filter(|it| !self.withdrawn.contains(&it.digest))
     }
 
+    /// The others.
+    pub fn of_withdrawn(&self) -> impl Iterator<Item = &VersionedContext> {
+        self.withdrawn.iter().filter_map(|it| self.get(it))
+    }
+
     pub fn lacking(&self) -> &BTreeMap<Digest, ContextVersion> {
         &self.lacking
     }

@@ -46,7 +46,7 @@ pub enum Mark {
     Binless(DigestStart),
     /// Some node has failed to save its tip in time.
     TipUnsaved,
-    /// A node has found this version of the file's context to be lost.
+    /// A node has found this version of the file's context to be lost, or erased by a withdrawal.
     LostContext([u8; 8], ContextVersion),
     /// Some node has saved it.
     PolicyChanged(PolicyChange),
