@@ -89,6 +89,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W360 | [A search with `as_of` covered later deposits of a lab that its first view had left out](W360-as-of-covers-later-deposits.md) |
 | W370 | [A gateway that lost the directory as it started called healthy labs `unproven`](W370-gateway-cut-off-as-it-starts.md) |
 | W332 | [After a restore, a replacement could be searched by a context that was not its latest](W332-replacement-gets-a-stale-context.md) |
+| W333 | [A notice of retirements made an answer miss a run that had just been replaced](W333-notice-hides-a-replaced-run.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |

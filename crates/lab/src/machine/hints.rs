@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use directory::RetirementNotice;
 
+use super::inventory::Inventory;
 use super::ledger::Ledger;
 
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub struct NoticedRetirements {
     /// The ledger's list that `all` begins with.
     base: Arc<[u32]>,
     /// A notice leaves out retirements that the node lacks, or is about files that it does not know.
+    /// Or it retires a replaced deposit, and the node has yet to hear that the replacement is published.
     is_incomplete: bool,
 }
 
@@ -38,7 +40,8 @@ impl NoticedRetirements {
     }
 
     /// To be called whenever the ledger or the notices may have changed.
-    pub fn update(&mut self, ledger: &Ledger) {
+    pub fn update(&mut self, inventory: &Inventory) {
+        let ledger = inventory.ledger();
         let (own, mut later) = (ledger.retired(), Vec::new());
         self.is_incomplete = false;
         for notice in &self.notices {
@@ -52,6 +55,8 @@ impl NoticedRetirements {
                 }
             }
         }
+        self.is_incomplete |= !later.is_empty()
+            && inventory.chains().with_retired(&later).leaves_a_gap(&later, ledger.published());
         // The list may be long, so it is copied only when it changes.
         if !Arc::ptr_eq(own, &self.base) || self.all[own.len()..] != later {
             self.all =

@@ -2,7 +2,7 @@
 
 use directory::{Command, Losses};
 use spectra::{LabId, Provenance};
-use spectramesh_lab::machine::{Fact, Health, Refusal};
+use spectramesh_lab::machine::{Event, Fact, Health, Refusal};
 
 use crate::files::digest;
 use crate::two_histories::worlds;
@@ -145,4 +145,28 @@ fn a_withdrawal_that_outlasts_its_replacements_record_makes_the_lab_damaged() {
         world.await_recovery();
         assert_eq!(world.directory.present_history(0).contains(&digest(2)), case % 2 == 0);
     }
+}
+
+#[test]
+fn a_notice_lets_no_node_vouch_for_a_run_without_its_replacement() {
+    let mut seen = 0;
+    for mut world in worlds() {
+        world.save([1, 2]);
+        world.promises[0].asked_to_retire.insert(digest(2));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(20_000));
+        let link = world.link_to_file(1);
+        world.begin_replacing(0, link, 3, "");
+        world.run_until(|it| it.published().0 == 3);
+        world.directory.is_up = false;
+        let notices = world.directory.state.notices_since(Default::default(), net::Role::Gateway);
+        world.send(0, Event::Notice(notices[0].clone()));
+        world.run_for(ms(2000));
+        let machine = world.first_machine();
+        assert!(machine.status().retired.contains(&1));
+        assert_ne!(machine.lease().published, Some(2), "the run has no reading");
+        seen += u32::from(machine.lease().published.is_none());
+    }
+    assert!(seen > 0, "the scene did not come about");
 }
