@@ -34,6 +34,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lookups.md](lookups.md) | Counting a peptide without trusting its mass, and following new deposits |
 | [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |
 | [variants.md](variants.md) | How standard searches find a peptide with one substitution |
+| [samples-by-proteins.md](samples-by-proteins.md) | An error rate for proteins that decoys alone understate, merging runs, and asking for the budget |
+| [typed-tables.md](typed-tables.md) | One list of columns for TSV, Parquet and Python |
 | [identification.md](identification.md) | Decoys made from the query, and how their error was measured at 40 billion spectra |
 | [unproven-order.md](unproven-order.md) | When a peak proves the order of two residues |
 | [weak-matches.md](weak-matches.md) | Why weak matches were wrong more often than their q-values said |

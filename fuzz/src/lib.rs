@@ -9,6 +9,7 @@ extern crate formats as spectramesh_formats;
 
 mod index_files;
 mod lab_files;
+mod saved_results;
 mod search_frames;
 mod sheet_search;
 mod texts;
@@ -65,6 +66,7 @@ pub const TARGETS: &[Target] = &[
     target("settings", texts::settings, texts::settings_seeds),
     target("search_request", texts::search_request, texts::search_request_seeds),
     target("spectrum_files", texts::spectrum_files, texts::spectrum_file_seeds),
+    target("saved_results", saved_results::check, saved_results::seeds),
     Target {
         cpu_limit: Duration::from_millis(100),
         ..target("peptides", texts::peptides, texts::peptide_seeds)

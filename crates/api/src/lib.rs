@@ -3,6 +3,7 @@
 
 mod answer;
 mod body;
+mod budget;
 mod contexts;
 mod deposit;
 mod digest;
@@ -29,6 +30,7 @@ pub use answer::{
     Status,
 };
 pub use body::{check_texts, parse_search, parse_sightings};
+pub use budget::Budgets;
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,

@@ -22,7 +22,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, budget, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -152,6 +152,15 @@ fn renumbered() {}
     (status = 503, description = "Refused for now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn filter_marks() {}
+
+/// Ask each lab what is left of your daily budget there. That costs none of it.
+#[utoipa::path(get, path = "/v1/budget", tag = "gateway", responses(
+    (status = 200, description = "What the labs said within a second.", body = crate::Budgets),
+    (status = 400, description = "The mesh is below level 17.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Refused for now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn budget() {}
 
 /// Deposit a spectral library.
 ///

@@ -1,12 +1,10 @@
 //! The flags that name the proteins to look for.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use api::Digest;
-use flate2::bufread::MultiGzDecoder;
+use client::identification::open_fasta;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Proteins")]
@@ -42,22 +40,4 @@ impl ProteinInput {
         }
         Ok(Some(digest))
     }
-}
-
-/// `flag` is the one that named the file.
-pub fn open_fasta(path: &Path, flag: &str) -> anyhow::Result<Box<dyn BufRead>> {
-    let cannot_read = || format!("cannot read {}, given with {flag}", path.display());
-    let mut fasta: Box<dyn BufRead> =
-        Box::new(BufReader::new(File::open(path).with_context(cannot_read)?));
-    if fasta.fill_buf().with_context(cannot_read)?.starts_with(&[0x1f, 0x8b]) {
-        fasta = Box::new(BufReader::new(MultiGzDecoder::new(fasta)));
-    }
-    let first_letter =
-        fasta.fill_buf().with_context(cannot_read)?.iter().find(|byte| byte.is_ascii_graphic());
-    ensure!(
-        first_letter.is_some_and(|letter| b">;#".contains(letter)),
-        "{} is not a FASTA file, which starts with >; give {flag} a file of proteins",
-        path.display()
-    );
-    Ok(fasta)
 }

@@ -12,6 +12,8 @@
 //! # Ok(()) }
 //! ```
 
+#[cfg(feature = "native")]
+pub mod budget;
 mod contexts;
 mod corrections;
 #[cfg(feature = "native")]
@@ -44,7 +46,7 @@ pub mod run;
 mod sequences;
 mod sources;
 mod summary;
-mod tables;
+pub mod tables;
 mod text;
 #[cfg(feature = "native")]
 mod upload_silence;

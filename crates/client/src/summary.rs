@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use api::{Coverage, Declined, SearchAnswer, Status};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::text::printable;
 
 /// Thousands of labs may decline the same search.
 const CONTACTS_SHOWN: usize = 10;
 
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct RunSummary {
     /// Complete only if every batch was.
     pub status: Status,
@@ -45,6 +46,27 @@ pub struct RunSummary {
     pub spectra_with_hits: usize,
     /// Faulty entries that were left out of the search on request.
     pub skipped: usize,
+}
+
+/// A [`RunSummary`] with the fields that it does not show.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SavedSummary {
+    pub shown: RunSummary,
+    most_covered: BTreeMap<String, u32>,
+    has_any_lab: bool,
+}
+
+impl From<RunSummary> for SavedSummary {
+    fn from(mut shown: RunSummary) -> Self {
+        let most_covered = std::mem::take(&mut shown.most_covered);
+        SavedSummary { most_covered, has_any_lab: shown.has_any_lab, shown }
+    }
+}
+
+impl From<SavedSummary> for RunSummary {
+    fn from(SavedSummary { shown, most_covered, has_any_lab }: SavedSummary) -> Self {
+        RunSummary { most_covered, has_any_lab, ..shown }
+    }
 }
 
 impl Default for RunSummary {
@@ -88,6 +110,32 @@ impl RunSummary {
         self.contacts.extend(answer.contacts.clone());
         let found = answer.results.iter().filter(|it| it.hits.len() + it.sightings.len() > 0);
         self.spectra_with_hits += found.count();
+    }
+
+    /// Takes in a whole run, as if its batches had been this one's.
+    pub fn append(&mut self, other: RunSummary) {
+        if other.spectra > 0 {
+            let missed = self.missed_spectra.clone();
+            self.add_coverage(&other.coverage, other.spectra);
+            self.missed_spectra = missed;
+        }
+        for (lab, spectra) in other.missed_spectra {
+            *self.missed_spectra.entry(lab).or_default() += spectra;
+        }
+        for (lab, deposits) in other.most_covered {
+            let most = self.most_covered.entry(lab).or_default();
+            *most = deposits.max(*most);
+        }
+        if other.status == Status::Partial {
+            self.status = Status::Partial;
+        }
+        self.uneven_coverage |= other.uneven_coverage;
+        self.has_any_lab |= other.has_any_lab;
+        self.contacts.extend(other.contacts);
+        self.retired_meanwhile.extend(other.retired_meanwhile);
+        self.unchecked_labs.extend(other.unchecked_labs);
+        self.spectra_with_hits += other.spectra_with_hits;
+        self.skipped += other.skipped;
     }
 
     fn add_coverage(&mut self, batch: &Coverage, spectra: usize) {
@@ -178,7 +226,8 @@ impl fmt::Display for RunSummary {
             writeln!(out, "  Labs that your options excluded: {excluded}")?;
         }
         for (lab, reason) in self.coverage.wanted_but_missing() {
-            let (missed, reason) = (self.missed_spectra[lab], printable(reason));
+            let (missed, reason) =
+                (self.missed_spectra.get(lab).unwrap_or(&self.spectra), printable(reason));
             writeln!(out, "  {lab} is missing for {missed} of {} spectra: {reason}", self.spectra)?;
         }
         for Declined { detail, labs, .. } in declined {

@@ -6,13 +6,15 @@ use std::path::PathBuf;
 
 use api::{Coverage, MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SpectrumResult};
 use identify::{Candidate, Proteins, ShiftTrial, sequence_of};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::tables::{TableColumn, cell, table};
+use crate::tables::Fill::{Flag, Plain, Rounded, Text, Whole};
+use crate::tables::{Sheet, TsvSheet, TypedColumn, fill};
 use crate::{Batch, RunSummary, Sources};
 
 /// A spectrum that may be a variant of a library's peptide.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Variant {
     /// Which of the run's files, from 0.
     pub file: usize,
@@ -113,40 +115,43 @@ impl VariantSearch {
         out: &mut dyn Write,
     ) -> io::Result<()> {
         let proteins = Proteins::infer(fasta, &self.sequences().map(|it| (it, false)).collect())?;
-        self.write(&[file.into()], &proteins, out)
+        self.write(&[file.into()], &proteins, &mut TsvSheet::new(out))
     }
 
     pub(crate) fn write(
         &self,
         files: &[PathBuf],
         proteins: &Proteins,
-        out: &mut dyn Write,
+        sheet: &mut dyn Sheet,
     ) -> io::Result<()> {
         let listed =
             |shifts: &[f64]| Vec::from_iter(shifts.iter().map(|it| format!("{it:.3}"))).join(", ");
-        let columns: &[TableColumn<&Variant>] = &[
-            ("file", &|it| cell(&files[it.file].to_string_lossy())),
-            ("id", &|it| cell(&it.id)),
-            ("peptide", &|it| cell(&it.candidate.hit.peptide)),
-            ("charge", &|it| it.candidate.hit.charge.to_string()),
-            ("delta_mass", &|it| format!("{:.4}", it.candidate.delta_mass)),
-            ("site", &|it| it.candidate.site.to_string()),
-            ("explanation", &|it| cell(&it.candidate.explanations.join("; "))),
-            ("confident", &|it| it.candidate.is_confident.to_string()),
-            ("first_site", &|it| it.candidate.sites.0.to_string()),
-            ("last_site", &|it| it.candidate.sites.1.to_string()),
-            ("shifted_ions", &|it| it.candidate.shifted_ions.to_string()),
-            ("margin", &|it| format!("{:.2}", it.candidate.margin)),
-            ("score", &|it| format!("{:.6}", it.candidate.hit.score)),
-            ("isotope_error", &|it| it.candidate.isotope_error.to_string()),
-            ("proteins", &|it| cell(&proteins.accessions_of(&it.candidate.hit.peptide).join(";"))),
-            ("fasta_peptide", &|it| it.candidate.unshifted.clone().unwrap_or_default()),
-            ("lab", &|it| cell(&it.candidate.hit.lab)),
-            ("deposit", &|it| it.candidate.hit.deposit.to_string()),
-            ("index", &|it| it.candidate.hit.index.to_string()),
-            ("shifts_tried", &|it| format!("[{}]", listed(&it.shifts_tried))),
-            ("held_peptide", &|it| cell(it.candidate.held_peptide.as_deref().unwrap_or_default())),
+        let columns: &[TypedColumn<&Variant>] = &[
+            ("file", Text(&|it| files[it.file].to_string_lossy().into())),
+            ("id", Text(&|it| it.id.clone())),
+            ("peptide", Text(&|it| it.candidate.hit.peptide.clone())),
+            ("charge", Whole(&|it| it.candidate.hit.charge.into())),
+            ("delta_mass", Rounded(4, &|it| it.candidate.delta_mass)),
+            ("site", Whole(&|it| it.candidate.site as i64)),
+            ("explanation", Text(&|it| it.candidate.explanations.join("; "))),
+            ("confident", Flag(&|it| it.candidate.is_confident)),
+            ("first_site", Whole(&|it| it.candidate.sites.0 as i64)),
+            ("last_site", Whole(&|it| it.candidate.sites.1 as i64)),
+            ("shifted_ions", Whole(&|it| it.candidate.shifted_ions.into())),
+            ("margin", Rounded(2, &|it| it.candidate.margin)),
+            ("score", Rounded(6, &|it| it.candidate.hit.score)),
+            ("isotope_error", Whole(&|it| it.candidate.isotope_error.into())),
+            ("proteins", Text(&|it| proteins.accessions_of(&it.candidate.hit.peptide).join(";"))),
+            ("fasta_peptide", Plain(&|it| it.candidate.unshifted.clone().unwrap_or_default())),
+            ("lab", Text(&|it| it.candidate.hit.lab.clone())),
+            ("deposit", Whole(&|it| it.candidate.hit.deposit.into())),
+            ("index", Whole(&|it| it.candidate.hit.index.into())),
+            ("shifts_tried", Plain(&|it| format!("[{}]", listed(&it.shifts_tried)))),
+            (
+                "held_peptide",
+                Text(&|it| it.candidate.held_peptide.as_deref().unwrap_or_default().to_owned()),
+            ),
         ];
-        table(out, ["", ""], columns, self.best_first())
+        fill(sheet, (columns, &[]), self.best_first())
     }
 }

@@ -7,14 +7,14 @@ use std::ops::{Range, RangeInclusive};
 use aho_corasick::AhoCorasick;
 use api::{Digest, DigestRequest, DigestedPeptide, DigestedProtein, Problem};
 
-use crate::proteins::{STOP, read_fasta};
+use crate::fasta::{STOP, read_fasta};
 use crate::trypsin::{follows_a_site, is_tryptic_end};
 
 const LENGTHS: RangeInclusive<usize> = 6..=50;
 const MISSED_CLEAVAGES: usize = 2;
 /// A tenth of a day's default budget. With trypsin alone that is about 1,000 viral proteins.
-const MAX_PEPTIDES: usize = 100_000;
-const MAX_PROTEINS: usize = 10_000;
+pub(crate) const MAX_PEPTIDES: usize = 100_000;
+pub(crate) const MAX_PROTEINS: usize = 10_000;
 /// Longer than any known protein.
 const MAX_RESIDUES: usize = 100_000;
 /// Of a header, so that a name which many peptides repeat stays small.

@@ -8,7 +8,8 @@
 //!    holds a winning target against its close variants.
 //! 3. [`q_values`] counts the decoys that won over a whole run, and judges each file by its own.
 //! 4. [`Proteins`] finds the peptides in a FASTA file, and groups the proteins.
-//! 5. A [`ShiftTrial`] finds the peptide from which an unidentified spectrum differs at one residue.
+//! 5. [`Presence`] says which samples have each group, with q-values of its own.
+//! 6. A [`ShiftTrial`] finds the peptide from which an unidentified spectrum differs at one residue.
 
 mod competition;
 mod copies;
@@ -16,9 +17,12 @@ mod decoy;
 mod digest;
 mod enzyme;
 mod evidence;
+mod excerpt;
+mod fasta;
 mod ions;
 mod precursor;
 mod prepared;
+mod presence;
 mod proteins;
 mod q_value;
 mod residue_order;
@@ -32,9 +36,11 @@ pub use competition::{assess, assess_batch, assess_one_by_one, assess_prepared, 
 pub use copies::Copies;
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
 pub use digest::{background_holders, digest, digest_for, mark_background};
+pub use excerpt::{Excerpt, FastaEntry};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::{names_no_peptide, neutral_mass};
 pub use prepared::PreparedBatch;
+pub use presence::{Claim, Finding, Presence, Sample};
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins, sequence_of};
 pub use q_value::{error_of_confident, least_margin, pooled_q_values, q_values};
 pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};

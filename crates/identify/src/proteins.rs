@@ -6,7 +6,10 @@ use std::io::{self, BufRead};
 
 use aho_corasick::AhoCorasick;
 
+use crate::Excerpt;
 use crate::enzyme::Enzymes;
+use crate::excerpt::with_l_for_i;
+use crate::fasta::STOP;
 
 /// A proteome has many shorter sequences by chance, above all with I and L alike.
 const UNMISTAKABLE_LENGTH: usize = 9;
@@ -15,6 +18,8 @@ const CHANCE_LENGTH: usize = 5;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Protein {
+    /// In the FASTA file, from 0.
+    pub place: u32,
     /// The first word of its header.
     pub accession: String,
     pub description: String,
@@ -80,13 +85,13 @@ impl Proteins {
     /// A piece that is [no evidence](Occurrence::is_evidence) is found only in a protein for which
     /// an accepted one is. No piece spans a stop.
     pub fn infer(fasta: impl BufRead, sequences: &BTreeMap<String, bool>) -> io::Result<Proteins> {
-        Proteins::infer_from_files(fasta, sequences, &[])
+        Proteins::infer_from_files(&Excerpt::read(fasta, sequences.keys())?, sequences, &[])
     }
 
     /// As [`Proteins::infer`]. `files` has the accepted sequences of each file, whose enzyme may be
     /// another than that of the rest.
     pub fn infer_from_files(
-        fasta: impl BufRead,
+        excerpt: &Excerpt,
         sequences: &BTreeMap<String, bool>,
         files: &[BTreeSet<String>],
     ) -> io::Result<Proteins> {
@@ -106,8 +111,8 @@ impl Proteins {
                 || is_tryptic != Some(true) && enzymes.can_cut(chain, ends)
         };
         let mut found = Proteins::default();
-        read_fasta(fasta, |header, residues| {
-            let protein = found.proteins.len();
+        for (&place, entry) in &excerpt.entries {
+            let (protein, residues) = (found.proteins.len(), entry.residues.as_bytes());
             let mut pieces = pieces_of(protein, residues, &finder, is_cut);
             let doubtful = pieces.iter().filter(|it| !it.1.is_evidence && *listed[it.0].1);
             if are_unmistakable(lengths_apart(doubtful.map(|it| (listed[it.0].0, it.1.start)))) {
@@ -131,16 +136,16 @@ impl Proteins {
             }
             if holds_any {
                 let length = residues.iter().filter(|&&it| it != STOP).count();
-                let (accession, description) =
-                    header.split_once(char::is_whitespace).unwrap_or((header, ""));
+                let (accession, description) = entry.accession_and_description();
                 let covered = covered.iter().filter(|is_covered| **is_covered).count();
                 found.proteins.push(Protein {
+                    place,
                     accession: accession.to_owned(),
-                    description: description.trim().to_owned(),
+                    description: description.to_owned(),
                     coverage: covered as f64 / length as f64,
                 });
             }
-        })?;
+        }
         found.groups = found.group(sequences);
         Ok(found)
     }
@@ -204,7 +209,7 @@ fn pieces_of(
 ) -> Vec<(usize, Occurrence)> {
     let (mut pieces, mut offset) = (Vec::new(), 0);
     for chain in residues.split(|&it| it == STOP) {
-        let plain = Vec::from_iter(chain.iter().map(|&it| if it == b'I' { b'L' } else { it }));
+        let plain = with_l_for_i(chain);
         let residue_at = |at: usize| chain.get(at).map_or('-', |&residue| residue.into());
         for place in finder.find_overlapping_iter(&plain) {
             let is_cut = is_cut(place.pattern().as_usize(), &plain, [place.start(), place.end()]);
@@ -262,68 +267,5 @@ fn fewest_explaining<'a>(
         if chosen.len() == count {
             return (chosen, holders);
         }
-    }
-}
-
-/// How a translation marks a stop codon.
-pub(crate) const STOP: u8 = b'*';
-
-/// Gives each header, and the residues in capitals with their stops.
-pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
-    let not_fasta = || io::Error::other("it is not a FASTA file, which starts with >");
-    let (mut header, mut residues) = (None::<String>, Vec::new());
-    let mut has_residues = false;
-    let mut take = |header: &str, residues: &[u8]| {
-        has_residues |= residues.iter().any(|&it| it != STOP);
-        take(header, residues);
-    };
-    for line in fasta.split(b'\n') {
-        let line = line?;
-        for line in line.split(|&byte| byte == b'\r') {
-            match line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii() {
-                [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-                    return Err(io::Error::other("it is in UTF-16; save it as UTF-8"));
-                }
-                text if text.contains(&0) => {
-                    return Err(io::Error::other(
-                        "it is damaged: it has zero bytes; copy it again",
-                    ));
-                }
-                [] | [b';' | b'#', ..] => {}
-                [b'>', next @ ..] => {
-                    let next = String::from_utf8_lossy(next).trim().to_owned();
-                    if let Some(header) = header.replace(next) {
-                        take(&header, &std::mem::take(&mut residues));
-                    }
-                }
-                _ if header.is_none() => return Err(not_fasta()),
-                letters if letters.contains(&b'>') => {
-                    return Err(io::Error::other(
-                        "a header begins with > in the middle of a line, as when files are joined; \
-                         put a line break before it",
-                    ));
-                }
-                letters => residues.extend(
-                    letters
-                        .iter()
-                        .filter(|each| each.is_ascii_alphabetic() || **each == STOP)
-                        .map(u8::to_ascii_uppercase),
-                ),
-            }
-        }
-    }
-    take(&header.ok_or_else(not_fasta)?, &residues);
-    has_residues.then_some(()).ok_or_else(|| io::Error::other("it has headers, but no residues"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_header_inside_a_line_is_never_taken_for_residues() {
-        let joined = read_fasta(&b">a x->y\nPEPK>b\nAAK\n"[..], |_, _| ());
-        assert!(joined.unwrap_err().to_string().contains("line break"));
-        assert!(read_fasta(&b">a x->y\nPEPK\n>b\nAAK"[..], |_, _| ()).is_ok());
     }
 }

@@ -67,6 +67,11 @@ pub fn pooled_q_values(files: &[impl AsRef<[Winner]>], fdr: f64) -> Vec<QValues>
 
 /// For each target, the least estimated rate at any threshold on the margin that accepts it.
 fn estimate(winners: &[&Winner]) -> Vec<f64> {
+    estimate_with(winners, |_| 0.0)
+}
+
+/// `unseen` gives the wrong targets that no decoy stands for, among those with at least some margin.
+pub(crate) fn estimate_with(winners: &[&Winner], unseen: impl Fn(f64) -> f64) -> Vec<f64> {
     let mut order: Vec<usize> = (0..winners.len()).collect();
     order.sort_by(|&a, &b| winners[b].margin.total_cmp(&winners[a].margin));
     let mut copies = Copies::default();
@@ -79,7 +84,8 @@ fn estimate(winners: &[&Winner]) -> Vec<f64> {
     let (mut q_values, mut least) = (vec![1.0; winners.len()], 1.0_f64);
     for tied in order.chunk_by(|&a, &b| winners[a].margin == winners[b].margin).rev() {
         // The added 1 keeps a short list without decoys from claiming no error at all.
-        least = least.min((WRONG_TARGETS_PER_DECOY * decoys as f64 + 1.0) / targets as f64);
+        let wrong = WRONG_TARGETS_PER_DECOY * decoys as f64 + 1.0 + unseen(winners[tied[0]].margin);
+        least = least.min(wrong / targets as f64);
         for &target in tied.iter().filter(|&&place| !winners[place].decoy) {
             q_values[target] = least;
         }

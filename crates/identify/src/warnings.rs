@@ -16,7 +16,7 @@ const CENTRED_SHARE: f64 = 0.3;
 /// With no decoy at all, the estimate is one wrong match, which says nothing of so few.
 const FEWEST_FOR_A_RATE: usize = 20;
 /// About this share of confident matches are near-isomers, whatever the q-values say.
-const LEAST_ERROR: f64 = 0.005;
+pub(crate) const LEAST_ERROR: f64 = 0.005;
 
 /// The last of [`file_warnings`], for when nothing else explains a run without a match.
 pub const PERHAPS_AN_ION_TRAP: &str = "No match is confident. The file does not say how its fragments \

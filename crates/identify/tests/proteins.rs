@@ -99,9 +99,15 @@ fn a_files_enzyme_counts_for_that_files_peptides_alone() {
     };
     let mut files = [digest("xVVVxE", "ACFGHLMNPQ"), digest("xTTTxK", "ACFGHLMNPQST")];
     files[1].insert("WWWWWE".to_owned());
-    let sequences = files.iter().flatten().map(|it| (it.clone(), true)).collect();
+    let sequences: std::collections::BTreeMap<_, _> =
+        files.iter().flatten().map(|it| (it.clone(), true)).collect();
     let fasta = ">host\nGEAVVVAEG\n>uncut\nGEWWWWWEG\n".as_bytes();
-    let found = Proteins::infer_from_files(fasta, &sequences, &files).unwrap();
+    let found = Proteins::infer_from_files(
+        &spectramesh_identify::Excerpt::read(fasta, sequences.keys()).unwrap(),
+        &sequences,
+        &files,
+    )
+    .unwrap();
     assert_eq!((found.groups.len(), found.accessions_of("AVVVAE")), (1, vec!["host"]));
     assert_eq!(Proteins::infer(fasta, &sequences).unwrap().groups.len(), 2, "as one file");
 }

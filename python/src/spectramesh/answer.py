@@ -9,12 +9,14 @@ from dataclasses import asdict, dataclass, field, fields
 from typing import TYPE_CHECKING, Any
 
 from .context import FIELDS, Context
+from .tables import Columns, Kind, frame_of, kinds
 
 if TYPE_CHECKING:
     import pandas
 
 COVERAGE_COLUMNS = ["status", "labs_missing", "stale_members", "uneven_coverage"]
-_COLUMN_TYPES = {"score": "float64", "precursor_mz": "float64"} | dict.fromkeys(["charge", "matched_peaks", "deposit", "index"], "Int64")
+COVERAGE_KINDS = kinds(flag="stale_members uneven_coverage")
+_HIT_KINDS = kinds(number="score precursor_mz", optional="charge matched_peaks deposit index")
 
 
 @dataclass(frozen=True)
@@ -258,8 +260,8 @@ class Answer:
         """
         import pandas
 
-        columns = {column.name: _COLUMN_TYPES.get(column.name) for column in fields(Hit) if column.name != "context"}
-        frame = frame_of([(it.id, it.coverage, it.hits) for it in self.results], self.coverage, columns)
+        columns = {column.name: _HIT_KINDS.get(column.name, "text") for column in fields(Hit) if column.name != "context"}
+        frame = frame_of_findings([(it.id, it.coverage, it.hits) for it in self.results], self.coverage, columns)
         ranks: list[int | None] = []
         for result in self.results:
             ranks += range(1, len(result.hits) + 1) or [None]
@@ -267,22 +269,19 @@ class Answer:
         return frame
 
 
-def frame_of(results: Sequence[tuple[str, Coverage, Sequence[Any]]], run: Coverage, columns: Mapping[str, str | None]) -> pandas.DataFrame:
-    """Each result is an id, its coverage, and what was found. `columns` are the fields of that, each with its type."""
-    import pandas
-
+def frame_of_findings(results: Sequence[tuple[str, Coverage, Sequence[Any]]], run: Coverage, columns: Mapping[str, Kind]) -> pandas.DataFrame:
+    """Each result is an id, its coverage, and what was found. `columns` are the fields of that, each with its kind."""
     # Column by column, since a dictionary for each row would take more memory than the hits do.
     rows: list[Any] = []
     places: list[int] = []
     for place, (_, _, found) in enumerate(results):
         rows += found or [None]
         places += [place] * (len(found) or 1)
-    queries = pandas.DataFrame([{"id": id, **coverage._columns(run)} for id, coverage, _ in results], columns=["id", *COVERAGE_COLUMNS])
-    frame = queries.take(places).reset_index(drop=True)
-    for number, (name, kind) in enumerate(columns.items(), 1):
-        frame.insert(number, name, pandas.Series([row and getattr(row, name) for row in rows], dtype=kind))
+    of_queries = [{"id": id, **coverage._columns(run)} for id, coverage, _ in results]
+    shared = {name: (COVERAGE_KINDS.get(name, "text"), [of_queries[place][name] for place in places]) for name in ["id", *COVERAGE_COLUMNS]}
+    own = {name: (kind, [row and getattr(row, name) for row in rows]) for name, kind in columns.items()}
     contexts = [row.context if row else None for row in rows]
-    for name in FIELDS:
-        frame[name] = [context.get(name) if context else None for context in contexts]
+    of_contexts: Columns = {name: ("text", [context.get(name) if context else None for context in contexts]) for name in FIELDS}
+    frame = frame_of({"id": shared["id"], **own, **shared, **of_contexts})
     frame.attrs["coverage"] = asdict(run)
     return frame

@@ -9,12 +9,18 @@ from operator import itemgetter
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _native
-from .answer import COVERAGE_COLUMNS, Answer, Coverage, Hit, Result
+from .answer import COVERAGE_COLUMNS, COVERAGE_KINDS, Answer, Coverage, Hit, Result
 from .context import cell_of
+from .tables import frame_of_rows, kinds
 
 if TYPE_CHECKING:
     import pandas
 
+_KINDS = COVERAGE_KINDS | kinds(
+    whole="charge matched_ions isotope_error deposit index",
+    number="q_value peptide_q_value margin evidence score mass_error_ppm",
+    flag="identified confident peptide_identified",
+)
 _NO_Q_VALUES = {"q_value": 1.0, "confident": False, "identified": False, "peptide_q_value": 1.0, "peptide_identified": False}
 
 
@@ -85,8 +91,6 @@ class Identifications:
 
     def to_pandas(self) -> pandas.DataFrame:
         """A row for each match, which names the labs that it missed."""
-        import pandas
-
         own = [column.name for column in fields(Match) if column.name not in ("hit", "coverage")]
         of_hit = ["lab", "deposit", "index", "usi", "contact"]
         rows = [
@@ -94,7 +98,7 @@ class Identifications:
             + [*each.coverage._columns(self.coverage).values(), cell_of(each.hit.context)]
             for each in self
         ]
-        frame = pandas.DataFrame(rows, columns=[*own, *of_hit, *COVERAGE_COLUMNS, "context"])
+        frame = frame_of_rows([*own, *of_hit, *COVERAGE_COLUMNS, "context"], _KINDS, rows)
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame
 

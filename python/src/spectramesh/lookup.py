@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from .answer import Coverage
 from .context import ContextCount, counts_cell, counts_of
+from .tables import frame_of_rows, kinds
 
 if TYPE_CHECKING:
     import pandas
@@ -64,17 +65,16 @@ class SequenceLookup:
         return self._frame([{"sequence": sequence} for sequence in self.results])
 
     def _frame(self, asked: Sequence[Mapping[str, Any]]) -> pandas.DataFrame:
-        import pandas
-
-        rows: list[dict[str, Any]] = []
-        columns = ["lab", "peptide", "spectra", "contact"]
+        rows: list[list[Any]] = []
+        coverage = [self.coverage.status, len(self.coverage.missing)]
         for head in asked:
-            labs = self.results[head["sequence"]].items()
-            held = [(lab, form, spectra, self.contacts.get(lab)) for lab, forms in labs for form, spectra in forms.items()]
-            rows += [{**head, **dict(zip(columns, cells))} for cells in held] or [{**head, **dict.fromkeys(columns), "spectra": 0}]
-        contexts = [counts_cell(self.contexts[row["sequence"]].get(row["lab"], ())) for row in rows]
-        frame = pandas.DataFrame(rows).assign(status=self.coverage.status, missing_lab_count=len(self.coverage.missing))
-        return frame.assign(sequence_contexts=contexts)
+            labs, contexts = self.results[head["sequence"]].items(), self.contexts[head["sequence"]]
+            held: list[list[Any]] = [[lab, form, spectra, self.contacts.get(lab)] for lab, forms in labs for form, spectra in forms.items()]
+            rows += [[*head.values(), *cells, *coverage, counts_cell(contexts.get(cells[0], ()))] for cells in held or [[None, None, 0, None]]]
+        names = [*asked[0], "lab", "peptide", "spectra", "contact", "status", "missing_lab_count", "sequence_contexts"]
+        frame = frame_of_rows(names, kinds(whole="start end spectra missing_lab_count"), rows)
+        frame.attrs["coverage"] = asdict(self.coverage)
+        return frame
 
 
 @dataclass(frozen=True)

@@ -8,17 +8,14 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from typing import TYPE_CHECKING, Any
 
-from .answer import Answer, Coverage, Result, frame_of
+from .answer import Answer, Coverage, Result, frame_of_findings
 from .context import Context
+from .tables import kinds
 
 if TYPE_CHECKING:
     import pandas
 
-_COLUMN_TYPES = (
-    {"score": "float64"}
-    | dict.fromkeys(["spectra", "deposits", "best_deposit", "best_index"], "Int64")
-    | dict.fromkeys(["lab", "peptide", "first_deposited", "contact"], "string")
-)
+_KINDS = kinds(number="score", optional="spectra deposits best_deposit best_index")
 
 
 @dataclass(frozen=True)
@@ -95,8 +92,8 @@ class Sightings:
 
         As in the table of a search, each row names the labs that it missed.
         """
-        columns = {column.name: _COLUMN_TYPES[column.name] for column in fields(Sighting) if column.name != "context"}
-        return frame_of([(it.id, it.coverage, it.sightings) for it in self], self.coverage, columns)
+        columns = {column.name: _KINDS.get(column.name, "text") for column in fields(Sighting) if column.name != "context"}
+        return frame_of_findings([(it.id, it.coverage, it.sightings) for it in self], self.coverage, columns)
 
 
 def as_earlier_answer(earlier: Sightings | Answer | Mapping[str, int] | None) -> Answer | Mapping[str, int] | None:

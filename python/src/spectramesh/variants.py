@@ -12,11 +12,17 @@ from . import _native
 from .answer import Answer, Coverage, Hit
 from .identification import Identifications
 from .spectra import Spectrum, entries_of
+from .tables import frame_of_rows, kinds
 
 if TYPE_CHECKING:
     import pandas
 
 GUESSED_AT_ONCE = 1000
+_KINDS = kinds(
+    whole="site first_site last_site shifted_ions isotope_error charge deposit index",
+    number="delta_mass margin score",
+    flag="confident",
+)
 
 
 @dataclass(frozen=True)
@@ -74,10 +80,10 @@ class Variants:
         return len(self.candidates)
 
     def to_pandas(self) -> pandas.DataFrame:
-        import pandas
-
         own, of_hit = [it.name for it in fields(Variant) if it.name != "hit"], ["charge", "score", "lab", "deposit", "index"]
-        rows = [[*(getattr(it, name) for name in own), *(getattr(it.hit, name) for name in of_hit)] for it in self]
-        frame = pandas.DataFrame(rows, columns=[*own, *of_hit])
+        # As in the command's table. A list without items would have no type.
+        texts = [vars(it) | {"explanations": "; ".join(it.explanations), "shifts_tried": json.dumps(list(it.shifts_tried))} for it in self]
+        rows = [[*(cells[name] for name in own), *(getattr(it.hit, name) for name in of_hit)] for it, cells in zip(self, texts)]
+        frame = frame_of_rows([*own, *of_hit], _KINDS, rows)
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame

@@ -30,7 +30,7 @@ pub struct Arguments {
     /// are listed too, with I and L alike.
     #[arg(required_unless_present = "fasta", conflicts_with = "fasta")]
     peptide: Option<String>,
-    /// With --fasta: also write each peptide to a .tsv or .json file, or a picture to a .svg file. It may be repeated.
+    /// With --fasta: also write each peptide to a .tsv, .parquet or .json file, or a picture to a .svg file. It may be repeated.
     #[arg(short, long, value_name = "OUT", conflicts_with = "peptide")]
     output: Vec<PathBuf>,
     /// Print the answer as JSON.
@@ -135,9 +135,13 @@ fn writer_of(path: &Path, input: &ProteinInput) -> anyhow::Result<Writer> {
     ensure!(!is_an_input, "{} is a file of proteins; give -o another name", path.display());
     Ok(match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
         Some("tsv") => ProteinReport::write_tsv,
+        Some("parquet") => ProteinReport::write_parquet,
         Some("json") => ProteinReport::write_json,
         Some("svg") => ProteinReport::write_svg,
-        _ => bail!("the name {}, given with -o, must end in .tsv, .json or .svg", path.display()),
+        _ => bail!(
+            "the name {}, given with -o, must end in .tsv, .parquet, .json or .svg",
+            path.display()
+        ),
     })
 }
 

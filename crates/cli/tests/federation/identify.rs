@@ -86,7 +86,7 @@ async fn a_run_that_a_budget_cuts_short_goes_on_where_it_stopped() {
     assert!(resumed.status.success(), "{}", String::from_utf8_lossy(&resumed.stderr));
     assert_eq!(
         names_in(&work.join("out")),
-        "peptides.tsv proteins.tsv psms.pin psms.tsv report.html results.mzid results.mztab results.ssl summary.json"
+        "mergeable.jsonl.gz peptides.tsv proteins.tsv psm_utils.tsv psms.pin psms.tsv report.html results.mzid results.mztab results.ssl samples.tsv summary.json"
     );
 
     let psms = rows(&work.join("out/psms.tsv"));

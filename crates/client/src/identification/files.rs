@@ -1,14 +1,20 @@
 //! Each file by itself. A sample is what people report, and the pool says little about one.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
-use api::{QValues, Winner};
+use api::{Coverage, QValues};
 use serde::Serialize;
 
-use super::Identification;
+use super::searched::SearchedFile;
+use super::{Identification, State};
 use crate::printable;
+
+/// More files than these get one warning together.
+const DOUBTS_NAMED: usize = 3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct FileCounts {
@@ -20,17 +26,23 @@ pub struct FileCounts {
     pub identified_spectra: usize,
     /// The lowest of a confident match.
     pub least_margin: Option<f64>,
+    /// How many rows of the table of samples have each state. `None` without a FASTA file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protein_groups: Option<BTreeMap<State, usize>>,
+    /// What all its batches covered.
+    #[serde(skip)]
+    pub(super) coverage: Arc<Coverage>,
     /// Its spectra among the run's.
     #[serde(skip)]
     places: Range<usize>,
 }
 
 impl FileCounts {
-    /// `winners` are the file's own, and `q_values` are those of all the run's spectra.
+    /// `q_values` are those of all the run's spectra.
     pub(super) fn new(
         path: &Path,
         places: Range<usize>,
-        winners: &[Winner],
+        SearchedFile { winners, coverage, .. }: &SearchedFile,
         q_values: &[QValues],
     ) -> FileCounts {
         let own = &q_values[places.clone()];
@@ -41,6 +53,8 @@ impl FileCounts {
             confident_q_value: identify::error_of_confident(winners),
             identified_spectra: own.iter().filter(|it| it.identified).count(),
             least_margin: Some(identify::least_margin(winners)).filter(|it| it.is_finite()),
+            protein_groups: None,
+            coverage: coverage.clone(),
             places,
         }
     }
@@ -65,14 +79,19 @@ impl fmt::Display for FileCounts {
             "{}: of {spectra} spectra, {confident_spectra} are confident and {identified_spectra} \
              are identified.",
             printable(&self.file)
-        )
+        )?;
+        self.protein_groups.iter().try_for_each(|groups| {
+            let [detected, candidates] = [State::Detected, State::Candidate].map(|it| groups[&it]);
+            write!(out, " Protein groups detected: {detected}. Candidates: {candidates}.")
+        })
     }
 }
 
 impl Identification {
     /// Among several files, each warning begins with the name of its own.
     pub(super) fn warnings_of_files(&self) -> Vec<String> {
-        let mut all = Vec::new();
+        let (fdr, mut all) = (self.settings.fdr, Vec::new());
+        let doubted = self.files.iter().filter_map(|it| it.doubt(fdr)).count();
         for file in self.files.iter().filter(|it| it.spectra > 0) {
             let spectra = file.places.clone().map(|place| self.unpack(place).0);
             let spectra = spectra.map(|it| (it.scan.acquisition, it.assessment));
@@ -80,9 +99,17 @@ impl Identification {
             if self.files.len() == 1 {
                 return own;
             }
-            let own = own.into_iter().chain(file.doubt(self.settings.fdr));
+            let own = own.into_iter().chain(file.doubt(fdr).filter(|_| doubted <= DOUBTS_NAMED));
             all.extend(own.map(|warning| format!("{}: {warning}", printable(&file.file))));
         }
+        all.extend((doubted > DOUBTS_NAMED).then(|| {
+            format!(
+                "{doubted} of the {} files do not meet --fdr {fdr} by themselves. The report and \
+                 summary.json have each file's own estimate. Confirm a match before you report it \
+                 for one such sample alone.",
+                self.files.len()
+            )
+        }));
         all
     }
 }

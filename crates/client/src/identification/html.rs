@@ -3,10 +3,12 @@
 use std::io::{self, Write};
 
 use super::histogram::Histogram;
+use super::markup::escape;
 use super::{Identification, Psm};
 use crate::{Variant, VariantSearch};
 
 const PEPTIDES_SHOWN: usize = 200;
+const WARNINGS_SHOWN: usize = 4;
 const HEAD: &str = r#"<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
@@ -33,9 +35,8 @@ th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #e1e6eb; text-align: 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     writeln!(out, "{HEAD}")?;
     counts(run, out)?;
-    for warning in &run.warnings {
-        writeln!(out, r#"<p class="warning">{}"#, escape(warning))?;
-    }
+    warnings(run, out)?;
+    super::heat_map::write(run, out)?;
     files(run, out)?;
     plots(run, out)?;
     let class = if run.summary.has_all_wanted() { "" } else { "warning" };
@@ -52,6 +53,29 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     table(out, ["Setting", "Value"], settings)?;
     peptides(run, out)?;
     run.variants.iter().try_for_each(|it| variants(it, out))
+}
+
+/// Those of single files are folded if they are many, or they would bury the rest.
+fn warnings(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let is_of_a_file = |warning: &&String| {
+        run.files.iter().any(|it| warning.starts_with(&format!("{}: ", it.file)))
+    };
+    let is_folded = run.warnings.iter().filter(is_of_a_file).count() > WARNINGS_SHOWN;
+    let (folded, shown): (Vec<_>, Vec<_>) =
+        run.warnings.iter().partition(|it| is_folded && is_of_a_file(it));
+    for warning in shown {
+        writeln!(out, r#"<p class="warning">{}"#, escape(warning))?;
+    }
+    if is_folded {
+        writeln!(
+            out,
+            r#"<details class="warning"><summary>{} warnings about single files</summary>"#,
+            folded.len()
+        )?;
+        folded.iter().try_for_each(|warning| writeln!(out, "<p>{}", escape(warning)))?;
+        writeln!(out, "</details>")?;
+    }
+    Ok(())
 }
 
 fn files(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
@@ -118,7 +142,7 @@ fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
          its close variants, and has a margin of at least {} that stands out from its file's decoys. \
          That makes it a candidate. It is identified if its q-value is at most {} too. Decoys do not model \
          near-isomers that no ion tells apart, or labels that are wrong throughout a library. I and \
-         L count as the same. Protein groups have no error rate of their own. {}",
+         L count as the same. {}",
         identify::CONFIDENT_MARGIN,
         run.settings.fdr,
         run.specificity_in_words().unwrap_or_default()
@@ -182,9 +206,4 @@ fn table<const N: usize>(
         writeln!(out, "<tr><td>{}", row.map(|cell| escape(&cell)).join("<td>"))?;
     }
     writeln!(out, "</table>")
-}
-
-/// For text between tags; none from outside goes into an attribute.
-pub(crate) fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

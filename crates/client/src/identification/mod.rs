@@ -1,37 +1,54 @@
 //! The files that `spectramesh identify` writes. The `identify` crate computes what is in them.
 
 mod checkpoint;
+mod copies;
 mod files;
+mod heat_map;
 mod histogram;
-pub(crate) mod html;
+#[cfg(feature = "native")]
+mod holdings;
+mod html;
+pub(crate) mod markup;
+mod merging;
 mod mzidentml;
 mod mztab;
 mod outputs;
 mod packed;
 mod pin;
 mod proteins;
+mod psm_utils;
+mod reference;
+mod samples;
+mod saved;
+mod searched;
 mod settings;
 mod ssl;
-mod tsv;
+mod tables;
+mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::io;
 
-use ::files::{Access, Draft};
 use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, Status, Verdict};
 use formats::Acquisition;
-use identify::{Occurrence, Proteins, names_no_peptide, peptide_key};
+use identify::{Occurrence, Proteins, Sample, peptide_key};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 pub use self::checkpoint::{BatchKey, Checkpoint};
+pub use self::copies::{Marks, refuse_copies};
 pub use self::files::FileCounts;
-use self::outputs::Output;
-pub use self::outputs::check_folder;
+use self::merging::CoverageDifferences;
+pub use self::merging::MergeOptions;
 pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
+use self::reference::Reference;
+pub use self::reference::{ProteinFiles, open_fasta};
+pub use self::samples::State;
+use self::samples::Study;
+pub use self::searched::Searched;
 pub use self::settings::Settings;
+pub use self::writing::{Contents, Table};
 use crate::{RunSummary, VariantSearch};
 
 /// What is kept of a query spectrum once it has been searched.
@@ -125,8 +142,17 @@ pub struct Identification {
     /// The places in `spectra` of each [`Peptide`], best first.
     peptides: Vec<Vec<u32>>,
     proteins: Proteins,
-    /// The run's sequences that the background has too, each with a protein of it.
-    background: Option<HashMap<String, String>>,
+    /// `None` without a FASTA file.
+    reference: Option<Reference>,
+    /// One for each file.
+    samples: Vec<Sample>,
+    study: Study,
+    /// One for each file, by which a merge knows a copy.
+    pub marks: Vec<Marks>,
+    labs_with_nameless_hits: BTreeSet<String>,
+    coverage_differences: CoverageDifferences,
+    /// Those of the warnings that a merge could not find again.
+    notes: Vec<String>,
     pub summary: RunSummary,
     pub warnings: Vec<String>,
     /// Set it before the proteins are inferred, so that its peptides get theirs.
@@ -144,64 +170,32 @@ impl Identification {
         batches: impl Iterator<Item = io::Result<IdentifyAnswer>>,
         unchecked_labs: BTreeMap<String, String>,
     ) -> io::Result<Identification> {
-        let (mut summary, mut spectra) = (RunSummary::default(), Packed::default());
-        // For each file, its count of spectra and its winners. The scans come file by file.
-        let mut sizes = vec![0; settings.files.len()];
-        let (mut winners, mut competed) = (vec![Vec::new(); sizes.len()], Vec::new());
-        let mut labs_with_nameless_hits = BTreeSet::new();
+        let mut searched = Searched::new(settings.files.len(), unchecked_labs);
         let (expected, mut scans) = (scans.len(), scans.drain());
         for batch in batches {
-            let IdentifyAnswer { mut search, assessments } = batch?;
-            if unchecked_labs.keys().any(|lab| search.coverage.covered.contains_key(lab)) {
-                search.status = Status::Partial;
-            }
-            summary.add(&search);
-            let (status, stale_members) = (search.status, search.coverage.stale_members);
-            let labs_missing = search.coverage.wanted_but_missing().count();
-            labs_with_nameless_hits.append(&mut search.coverage.nameless);
-            let results = search.results.into_iter().zip(assessments);
-            for ((result, assessment), scan) in results.zip(&mut scans) {
-                // A gateway of 0.4.0 leaves them among the hits.
-                let nameless = result.hits.iter().filter(|hit| names_no_peptide(&hit.peptide));
-                labs_with_nameless_hits.extend(nameless.map(|hit| hit.lab.clone()));
-                let peptide = assessment.target.as_ref().map(|target| &target.peptide);
-                let hit = result.hits.into_iter().find(|hit| Some(&hit.peptide) == peptide);
-                let context = hit.as_ref().and_then(|it| crate::context_of(it, &search.deposits));
-                let (id, q_values) = (result.id, QValues::NONE);
-                sizes[scan.file] += 1;
-                if let Some(winner) = &assessment.winner {
-                    winners[scan.file].push(winner.clone());
-                    competed.push(spectra.len() as u32);
-                }
-                let spectrum = AssessedScan {
-                    scan,
-                    id,
-                    assessment,
-                    context: crate::contexts::context_cell(context),
-                    q_values,
-                    labs_missing,
-                    status,
-                    stale_members,
-                };
-                spectra.push(&(spectrum, hit.map(WholeHit)));
-            }
+            searched.add(batch?, &mut scans);
         }
-        summary.unchecked_labs = unchecked_labs;
-        if summary.spectra != expected {
+        if searched.summary.spectra != expected {
             return Err(io::Error::other(
                 "it does not fit the files; pass --restart to search them from the beginning",
             ));
         }
+        Ok(Identification::judge(settings, searched))
+    }
 
+    /// Counts the q-values.
+    pub fn judge(settings: Settings, searched: Searched) -> Identification {
+        let Searched { spectra, files: own, competed, labs_with_nameless_hits, summary } = searched;
+        let winners = Vec::from_iter(own.iter().map(|it| &it.winners[..]));
         let mut standings = vec![QValues::NONE; spectra.len()];
         for (&place, own) in competed.iter().zip(identify::pooled_q_values(&winners, settings.fdr))
         {
             standings[place as usize] = own;
         }
         let (mut files, mut first) = (Vec::new(), 0);
-        for ((path, size), winners) in settings.files.iter().zip(sizes).zip(&winners) {
-            files.push(FileCounts::new(path, first..first + size, winners, &standings));
-            first += size;
+        for (path, file) in settings.files.iter().zip(&own) {
+            files.push(FileCounts::new(path, first..first + file.spectra, file, &standings));
+            first += file.spectra;
         }
         let mut run = Identification {
             settings,
@@ -210,7 +204,13 @@ impl Identification {
             files,
             peptides: group_by_peptide(&winners, &competed),
             proteins: Proteins::default(),
-            background: None,
+            reference: None,
+            samples: winners.iter().map(|it| Sample::of(it)).collect(),
+            study: Study::default(),
+            marks: Vec::new(),
+            labs_with_nameless_hits,
+            coverage_differences: CoverageDifferences::new(),
+            notes: Vec::new(),
             summary,
             warnings: Vec::new(),
             variants: None,
@@ -224,9 +224,15 @@ impl Identification {
                 run.warnings.insert(0, crate::FILTER_HINT.to_owned());
             }
             run.warnings.extend(identify::rate_warnings(&run.standings, run.settings.fdr));
-            run.warnings.extend(identify::nameless_warning(labs_with_nameless_hits));
+            run.warnings.extend(identify::nameless_warning(run.labs_with_nameless_hits.clone()));
         }
-        Ok(run)
+        run
+    }
+
+    /// Adds a warning about how the run was searched.
+    pub fn note(&mut self, warning: String) {
+        self.notes.push(warning.clone());
+        self.warnings.push(warning);
     }
 
     /// Takes in the labs that a later check for withdrawals lacked, each with its reason.
@@ -268,53 +274,11 @@ impl Identification {
         if let Some(variants) = &self.variants {
             object["variants"] = variants.to_json();
         }
+        if !self.coverage_differences.is_empty() {
+            object["coverage_differences"] = json!(self.coverage_differences);
+        }
         object["settings"] = self.settings.to_json().into();
         object
-    }
-
-    /// No file takes its name before all are whole, and none replaces another tool's.
-    pub fn write(&self, folder: &Path) -> io::Result<()> {
-        type Writer = fn(&Identification, &mut dyn Write) -> io::Result<()>;
-        let mut outputs: Vec<(Output, Writer)> = vec![
-            (outputs::PSMS, tsv::psms),
-            (outputs::PEPTIDES, tsv::peptides),
-            (outputs::MZTAB, mztab::write),
-            (outputs::SSL, ssl::write),
-            (outputs::PIN, pin::write),
-            (outputs::REPORT, html::write),
-            (outputs::SUMMARY, |run, out| writeln!(out, "{}", run.to_json())),
-        ];
-        let optional: [(bool, Output, Writer); 3] = [
-            // The format has no way to say that nothing was found.
-            (self.identified().next().is_some(), outputs::MZID, mzidentml::write),
-            (self.settings.fasta.is_some(), outputs::PROTEINS, tsv::proteins),
-            (self.variants.is_some(), outputs::VARIANTS, Self::write_variants),
-        ];
-        outputs.extend(optional.iter().filter(|it| it.0).map(|it| (it.1, it.2)));
-        outputs::refuse_strangers(folder, outputs.iter().map(|it| it.0))?;
-        let draft = |(file, write): (Output, Writer)| {
-            let mut out = BufWriter::new(Draft::open(&folder.join(file.name), Access::AsBefore)?);
-            write(self, &mut out)?;
-            let draft = out.into_inner()?;
-            draft.sync().map(|()| draft)
-        };
-        let drafts: Vec<_> = std::thread::scope(|threads| {
-            let writing =
-                Vec::from_iter(outputs.iter().map(|&it| threads.spawn(move || draft(it))));
-            let written = writing.into_iter().map(|it| it.join().expect("writing does not panic"));
-            written.collect::<io::Result<_>>()
-        })?;
-        for (is_written, file, _) in optional {
-            if !is_written {
-                file.remove_if_ours(folder)?;
-            }
-        }
-        drafts.into_iter().try_for_each(Draft::commit)
-    }
-
-    fn write_variants(&self, out: &mut dyn Write) -> io::Result<()> {
-        let write = |it: &VariantSearch| it.write(&self.settings.files, &self.proteins, out);
-        self.variants.iter().try_for_each(write)
     }
 
     fn spectra(&self) -> impl Iterator<Item = AssessedScan> {
@@ -350,13 +314,19 @@ impl Identification {
     }
 
     fn unpack(&self, place: usize) -> (AssessedScan, Option<WholeHit>) {
-        let (mut spectrum, hit) = self.spectra.get(place);
+        let (mut spectrum, hit) = self.record(place);
         spectrum.q_values = self.standings[place];
-        if self.has_unchecked_rows {
-            spectrum.status = Status::Partial;
-        }
         if spectrum.assessment.verdict == Verdict::Confident && !spectrum.q_values.confident {
             spectrum.assessment.verdict = Verdict::Weak;
+        }
+        (spectrum, hit)
+    }
+
+    /// As it was searched, before the q-values were counted.
+    fn record(&self, place: usize) -> (AssessedScan, Option<WholeHit>) {
+        let (mut spectrum, hit) = self.spectra.get(place);
+        if self.has_unchecked_rows {
+            spectrum.status = Status::Partial;
         }
         (spectrum, hit)
     }
@@ -375,9 +345,9 @@ impl Identification {
 }
 
 /// The `places` of the targets among `winners`, by peptide, and the best first.
-fn group_by_peptide(winners: &[Vec<api::Winner>], places: &[u32]) -> Vec<Vec<u32>> {
+fn group_by_peptide(winners: &[&[api::Winner]], places: &[u32]) -> Vec<Vec<u32>> {
     let mut targets =
-        Vec::from_iter(winners.iter().flatten().zip(places).filter(|each| !each.0.decoy));
+        Vec::from_iter(winners.iter().copied().flatten().zip(places).filter(|each| !each.0.decoy));
     targets.sort_by(|a, b| b.0.margin.total_cmp(&a.0.margin));
     let (mut numbers, mut peptides) = (HashMap::new(), Vec::new());
     for (winner, &place) in targets {

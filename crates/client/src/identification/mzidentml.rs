@@ -7,7 +7,7 @@ use std::path::Path;
 use formats::{Composition, Format};
 use identify::Occurrence;
 
-use super::html::escape;
+use super::markup::escape;
 use super::mztab::location_of;
 use super::{Identification, Psm};
 use crate::report::mztab::{Term, all_terms};
@@ -153,7 +153,7 @@ fn protocol(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
 }
 
 fn inputs(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
-    let location = |path: &Path| location_of(path).map(|it| attribute(&it));
+    let location = |path: &Path| location_of(run, path).map(|it| attribute(&it));
     let fasta = run.settings.fasta.as_deref().map(location).transpose()?.unwrap_or_default();
     let format = term(1001348, "FASTA format");
     writeln!(

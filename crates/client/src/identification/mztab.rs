@@ -10,7 +10,7 @@ use std::path::Path;
 use identify::{Occurrence, ProteinGroup};
 use url::Url;
 
-use super::tsv::{best_peptide_q_value, groups, has_identified_peptide};
+use super::tables::{best_peptide_q_value, groups, has_identified_peptide};
 use super::{Identification, Psm};
 use crate::report::mztab::{Modifications, SOFTWARE, metadata_line, or_null, setting, take_apart};
 use crate::tables::{TableColumn, table};
@@ -70,13 +70,13 @@ fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     run.identified().for_each(|psm| found.add(&psm.hit));
     found.write(&mut line)?;
     for (file, number) in run.settings.files.iter().zip(1..) {
-        line(&format!("ms_run[{number}]-location"), &location_of(file)?)?;
+        line(&format!("ms_run[{number}]-location"), &location_of(run, file)?)?;
     }
     writeln!(out, "COM\tThe coverage of the run: {}", serde_json::to_string(&run.summary.coverage)?)
 }
 
-pub(super) fn location_of(file: &Path) -> io::Result<String> {
-    Ok(Url::from_file_path(std::path::absolute(file)?).map_or("null".into(), String::from))
+pub(super) fn location_of(run: &Identification, file: &Path) -> io::Result<String> {
+    Ok(Url::from_file_path(run.settings.location_of(file)?).map_or("null".into(), String::from))
 }
 
 fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {

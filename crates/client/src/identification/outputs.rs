@@ -5,8 +5,11 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
 
+use crate::report::parquet_file;
+
 /// A summary or an mzTab file has the coverage of all labs before its sign.
 const BYTES_READ: u64 = 4 << 20;
+const PARQUET: &str = "PAR1";
 
 #[derive(Clone, Copy)]
 pub(super) struct Output {
@@ -14,7 +17,7 @@ pub(super) struct Output {
     /// This and the `sign` are the same in every release that writes the file.
     pub beginning: &'static str,
     /// It comes later, where other tools' files begin alike.
-    sign: &'static str,
+    pub sign: &'static str,
 }
 
 const fn output(name: &'static str, beginning: &'static str, sign: &'static str) -> Output {
@@ -52,19 +55,20 @@ pub(super) const VARIANTS: Output = output(
     "file\tid\tpeptide\tcharge\tdelta_mass\tsite\texplanation\tconfident\t",
     "",
 );
-
-/// Fails if a run, with or without those two tables, is sure to need the name of another tool's file.
-pub fn check_folder(folder: &Path, has_proteins: bool, has_variants: bool) -> io::Result<()> {
-    let always = [PSMS, PEPTIDES, MZTAB, SSL, PIN, REPORT, SUMMARY];
-    let asked = [has_proteins.then_some(PROTEINS), has_variants.then_some(VARIANTS)];
-    refuse_strangers(folder, always.into_iter().chain(asked.into_iter().flatten()))
-}
+pub(super) const SAMPLES: Output =
+    output("samples.tsv", "file\tproteins\tstate\tprotein_q_value\t", "");
+pub(super) const PSM_UTILS: Output = output(
+    "psm_utils.tsv",
+    "peptidoform\tspectrum_id\trun\tis_decoy\tscore\tqvalue\t",
+    "\tmeta:identified\trescoring:margin\t",
+);
+/// The sign is the comment of its gzip header.
+pub(super) const SAVED: Output = output("mergeable.jsonl.gz", "", "SpectraMesh identification");
 
 pub(super) fn refuse_strangers(folder: &Path, all: impl Iterator<Item = Output>) -> io::Result<()> {
     let mut names = Vec::new();
     for output in all {
-        let text = output.read(folder)?;
-        if !text.is_empty() && !output.is_ours(&text) {
+        if output.is_ours(folder)? == Some(false) {
             names.push(output.name);
         }
     }
@@ -82,25 +86,29 @@ pub(super) fn refuse_strangers(folder: &Path, all: impl Iterator<Item = Output>)
 }
 
 impl Output {
+    /// Its sign is in its metadata.
+    pub fn parquet(name: &'static str) -> Output {
+        output(name, PARQUET, "")
+    }
+
     /// An earlier run's file would pass for that of a later one, which writes none.
     pub fn remove_if_ours(&self, folder: &Path) -> io::Result<()> {
-        match self.is_ours(&self.read(folder)?) {
-            true => fs::remove_file(folder.join(self.name)),
-            false => Ok(()),
+        match self.is_ours(folder)? {
+            Some(true) => fs::remove_file(folder.join(self.name)),
+            _ => Ok(()),
         }
     }
 
-    fn is_ours(&self, text: &str) -> bool {
-        text.strip_prefix(self.beginning)
-            .is_some_and(|rest| rest.is_empty() || rest.contains(self.sign))
-    }
-
-    /// Empty if there is no such file.
-    fn read(&self, folder: &Path) -> io::Result<String> {
+    /// `None` if there is no such file, or an empty one.
+    fn is_ours(&self, folder: &Path) -> io::Result<Option<bool>> {
         let (path, mut bytes) = (folder.join(self.name), Vec::new());
         if path.is_file() {
-            File::open(path)?.take(BYTES_READ).read_to_end(&mut bytes)?;
+            File::open(&path)?.take(BYTES_READ).read_to_end(&mut bytes)?;
         }
-        Ok(String::from_utf8_lossy(&bytes).into_owned())
+        Ok(match String::from_utf8_lossy(&bytes).strip_prefix(self.beginning) {
+            _ if bytes.is_empty() => None,
+            Some(_) if self.beginning == PARQUET => Some(parquet_file::is_ours(File::open(path)?)),
+            rest => Some(rest.is_some_and(|rest| rest.is_empty() || rest.contains(self.sign))),
+        })
     }
 }

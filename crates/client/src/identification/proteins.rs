@@ -1,11 +1,11 @@
 //! A run's protein groups, and what they are evidence of.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, BufRead};
+use std::io;
 
-use identify::{Proteins, sequence_of};
+use identify::{Proteins, Sample, sequence_of};
 
-use super::{Identification, tsv};
+use super::{Identification, ProteinFiles, Reference, tables};
 use crate::VariantSearch;
 
 const UNCHECKED: &str = "No --background was given, so a protein group is no evidence of its organism: another organism in the sample may have the same peptides.";
@@ -13,16 +13,21 @@ const CHECKED: &str =
     "Protein groups rest only on peptides that no protein of the --background has.";
 
 impl Identification {
-    /// Notes which of the run's peptides `background` has too. Call it before the proteins are inferred.
-    pub fn mark_background(&mut self, background: impl BufRead) -> io::Result<()> {
-        let sequences = self.psms().filter_map(|psm| sequence_of(&psm.target.peptide)).collect();
-        self.background = Some(identify::background_holders(sequences, background)?);
-        Ok(())
-    }
-
     /// Groups rest on the identified spectra or, in a run too small to have any, the confident ones.
     /// A peptide of the background counts for none.
-    pub fn infer_proteins(&mut self, fasta: impl BufRead) -> io::Result<()> {
+    pub fn infer_proteins(&mut self, files: ProteinFiles) -> io::Result<()> {
+        self.infer_from(Reference::read(files, self.sequences())?)
+    }
+
+    /// All that are to be found among the proteins.
+    pub(super) fn sequences(&self) -> BTreeSet<String> {
+        let targets = self.psms().filter_map(|psm| sequence_of(&psm.target.peptide));
+        let variants = self.variants.iter().flat_map(VariantSearch::sequences);
+        let samples = self.samples.iter().flat_map(Sample::sequences).cloned();
+        targets.chain(variants).chain(samples).collect()
+    }
+
+    pub(super) fn infer_from(&mut self, reference: Reference) -> io::Result<()> {
         let has_identified = self.counts().identified_spectra > 0;
         let (mut sequences, mut shared) = (BTreeMap::new(), BTreeSet::new());
         let mut files = vec![BTreeSet::new(); self.settings.files.len()];
@@ -30,7 +35,7 @@ impl Identification {
             let is_believed =
                 if has_identified { psm.spectrum.q_values.identified } else { psm.is_confident() };
             let Some(sequence) = sequence_of(&psm.target.peptide) else { continue };
-            let is_shared = self.background.as_ref().is_some_and(|it| it.contains_key(&sequence));
+            let is_shared = !reference.is_specific(&sequence);
             if is_believed {
                 files[psm.spectrum.scan.file].insert(sequence.clone());
                 shared.extend(is_shared.then(|| sequence.clone()));
@@ -40,7 +45,8 @@ impl Identification {
         for sequence in self.variants.iter().flat_map(VariantSearch::sequences) {
             sequences.entry(sequence).or_default();
         }
-        self.proteins = Proteins::infer_from_files(fasta, &sequences, &files)?;
+        self.proteins = Proteins::infer_from_files(&reference.excerpt, &sequences, &files)?;
+        self.reference = Some(reference);
         self.warn_of_candidates(has_identified);
         self.warn_of_organism(&sequences, &shared);
         Ok(())
@@ -51,32 +57,32 @@ impl Identification {
         self.settings
             .fasta
             .as_ref()
-            .map(|_| if self.background.is_some() { CHECKED } else { UNCHECKED })
+            .map(|_| if self.settings.background.is_some() { CHECKED } else { UNCHECKED })
     }
 
     /// The same as a cell.
     pub(super) fn specificity(&self) -> &'static str {
-        if self.background.is_some() { "not_in_background" } else { "unchecked" }
+        if self.settings.background.is_some() { "not_in_background" } else { "unchecked" }
     }
 
     /// The first protein of the background that has the peptide.
     pub(super) fn background_of(&self, peptide: &str) -> Option<&str> {
-        Some(self.background.as_ref()?.get(&sequence_of(peptide)?)?)
+        Some(self.reference.as_ref()?.background.as_ref()?.get(&sequence_of(peptide)?)?)
     }
 
     fn warn_of_candidates(&mut self, has_identified: bool) {
         if !has_identified && !self.proteins.groups.is_empty() {
             self.warnings.push(
                 "No spectrum is identified, so the protein groups rest on confident matches. They \
-                 are only candidates."
+                 are only candidates, unless samples.tsv calls one `detected`."
                     .to_owned(),
             );
         } else if let count @ 1.. =
-            tsv::groups(self).filter(|it| !tsv::has_identified_peptide(&it.1)).count()
+            tables::groups(self).filter(|it| !tables::has_identified_peptide(&it.1)).count()
         {
             self.warnings.push(format!(
                 "{count} of {} protein groups have no identified peptide. They are only candidates, \
-                 and results.mztab leaves them out.",
+                 unless samples.tsv calls one `detected`. results.mztab leaves them out.",
                 self.proteins.groups.len()
             ));
         }

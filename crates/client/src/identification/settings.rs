@@ -1,8 +1,10 @@
 //! What an identification was asked to do.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{self, Path, PathBuf};
 
-use api::SearchRequest;
+use api::{Problem, SearchRequest};
 use serde_json::{Value, json};
 use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
@@ -15,12 +17,32 @@ pub struct Settings {
     /// A request without spectra, and what it resolves to.
     pub request: SearchRequest,
     pub options: SearchOptions,
+    /// Where those of the files are that a merged run has named from another folder.
+    pub(super) locations: BTreeMap<PathBuf, PathBuf>,
 }
 
 impl Settings {
     /// The fields of [`Settings::to_json`] that are not options of a search.
     pub const OWN_FIELDS: [&str; 6] =
         ["files", "fasta", "background", "fdr", "confident_margin", "version"];
+
+    /// Without proteins. `request` has no spectra.
+    pub fn new(
+        files: Vec<PathBuf>,
+        mut request: SearchRequest,
+        fdr: f64,
+    ) -> Result<Settings, Problem> {
+        if !(fdr > 0.0 && fdr < 1.0) {
+            return Err(Problem::bad_request("--fdr must lie between 0 and 1; 0.01 is 1%"));
+        }
+        let (options, locations) = (identify::search_options(&mut request)?, BTreeMap::new());
+        Ok(Settings { files, fasta: None, background: None, fdr, request, options, locations })
+    }
+
+    /// The absolute path of one of the files.
+    pub(super) fn location_of(&self, file: &Path) -> io::Result<PathBuf> {
+        path::absolute(self.locations.get(file).map_or(file, |it| it))
+    }
 
     /// All that bears on the result, defaults included.
     pub fn to_json(&self) -> serde_json::Map<String, Value> {

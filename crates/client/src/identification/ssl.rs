@@ -9,8 +9,12 @@ use crate::text::{inert, printable};
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     write!(out, "{}", super::outputs::SSL.beginning)?;
-    let files =
-        run.settings.files.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
+    let files = run
+        .settings
+        .files
+        .iter()
+        .map(|it| run.settings.location_of(it))
+        .collect::<io::Result<Vec<_>>>()?;
     for Psm { spectrum, target, .. } in run.identified() {
         let Some(sequence) = with_masses(&target.peptide) else { continue };
         let (scan, q_value) = (&spectrum.scan, spectrum.q_values.q_value);

@@ -1,8 +1,9 @@
-//! Which labs hold which parts of some proteins: as text, TSV, JSON and a picture.
+//! Which labs hold which parts of some proteins: as text, TSV, Parquet, JSON and a picture.
 
 mod picture;
 mod text;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
@@ -11,7 +12,9 @@ use serde_json::json;
 
 use crate::SequenceRun;
 use crate::contexts::shares_cell;
-use crate::tables::cell;
+use crate::report::parquet_file::Parquet;
+use crate::tables::Fill::{Plain, Text, Whole};
+use crate::tables::{Sheet, TsvSheet, TypedColumn, fill};
 
 /// A digest, and the look-up of all its sequences.
 pub struct ProteinReport {
@@ -74,43 +77,63 @@ impl ProteinReport {
         shares
     }
 
+    pub fn write_tsv(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.fill(&mut TsvSheet::new(out))
+    }
+
+    pub fn write_parquet(&self, out: &mut dyn Write) -> io::Result<()> {
+        let mut sheet = Parquet::new()?;
+        self.fill(&mut sheet)?;
+        sheet.finish(&json!(self.run.summary), out)
+    }
+
     /// A row for each form at each lab, and one for each peptide that no covered lab holds. As in
     /// a search's table, the first row spells out the whole coverage.
-    pub fn write_tsv(&self, out: &mut dyn Write) -> io::Result<()> {
-        let summary = &self.run.summary;
-        let columns = "protein start end sequence background lab peptide spectra contact status \
-                       missing_lab_count coverage sequence_contexts";
-        writeln!(out, "{}", columns.replace(' ', "\t"))?;
-        let brief = format!("{}\t{}", summary.status.as_str(), summary.coverage.missing.len());
-        let mut whole = serde_json::to_string(&summary.coverage)?;
-        for protein in &self.digest.proteins {
-            for peptide in &protein.peptides {
-                let DigestedPeptide { sequence, start, end, background } = peptide;
-                let names = [&*protein.accession, background.as_deref().unwrap_or_default()];
-                let [accession, background] = names.map(cell);
-                let mut row = |held: &str, contexts: &str| {
-                    let whole = std::mem::take(&mut whole);
-                    writeln!(
-                        out,
-                        "{accession}\t{start}\t{end}\t{sequence}\t{background}\t{held}\t{brief}\t{whole}\t{contexts}"
-                    )
-                };
-                if self.labs_of(peptide).is_empty() {
-                    row("\t\t0\t", "")?;
-                }
-                for count @ LabCount { lab, forms, .. } in self.labs_of(peptide) {
-                    let contexts = cell(&shares_cell(count, &self.run.deposits));
-                    let contact = cell(self.contact_of(lab));
-                    for (form, spectra) in forms {
-                        row(
-                            &format!("{}\t{}\t{spectra}\t{contact}", cell(lab), cell(form)),
-                            &contexts,
-                        )?;
-                    }
-                }
-            }
+    fn fill(&self, sheet: &mut dyn Sheet) -> io::Result<()> {
+        struct Row<'a> {
+            protein: &'a DigestedProtein,
+            peptide: &'a DigestedPeptide,
+            /// A lab, one of its forms, and that form's spectra.
+            held: Option<(&'a LabCount, &'a String, u64)>,
         }
-        Ok(())
+        let summary = &self.run.summary;
+        let whole = Cell::new(serde_json::to_string(&summary.coverage)?);
+        let of_lab = |row: &Row, text: &dyn Fn(&LabCount) -> String| {
+            row.held.map(|it| text(it.0)).unwrap_or_default()
+        };
+        let columns: &[TypedColumn<Row>] = &[
+            ("protein", Text(&|it| it.protein.accession.clone())),
+            ("start", Whole(&|it| it.peptide.start as i64)),
+            ("end", Whole(&|it| it.peptide.end as i64)),
+            ("sequence", Plain(&|it| it.peptide.sequence.clone())),
+            ("background", Text(&|it| it.peptide.background.clone().unwrap_or_default())),
+            ("lab", Text(&|it| of_lab(it, &|it| it.lab.clone()))),
+            ("peptide", Text(&|it| it.held.map(|it| it.1.clone()).unwrap_or_default())),
+            ("spectra", Whole(&|it| it.held.map_or(0, |it| it.2.try_into().unwrap_or(i64::MAX)))),
+            ("contact", Text(&|it| of_lab(it, &|it| self.contact_of(&it.lab).to_owned()))),
+            ("status", Plain(&|_| summary.status.as_str().to_owned())),
+            ("missing_lab_count", Whole(&|_| summary.coverage.missing.len() as i64)),
+            ("coverage", Plain(&|_| whole.take())),
+            (
+                "sequence_contexts",
+                Text(&|it| of_lab(it, &|it| shares_cell(it, &self.run.deposits))),
+            ),
+        ];
+        let proteins = self.digest.proteins.iter();
+        let peptides =
+            proteins.flat_map(|protein| protein.peptides.iter().map(move |it| (protein, it)));
+        let rows = peptides.flat_map(|(protein, peptide)| {
+            let labs = self.labs_of(peptide);
+            let held = labs
+                .iter()
+                .flat_map(|lab| lab.forms.iter().map(move |it| Some((lab, it.0, *it.1))));
+            held.chain(labs.is_empty().then_some(None)).map(move |held| Row {
+                protein,
+                peptide,
+                held,
+            })
+        });
+        fill(sheet, (columns, &[]), rows)
     }
 
     /// One line. Each protein has its labs, and those of its peptides that some lab holds.

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use super::ProteinReport;
-use crate::identification::html::escape;
+use crate::identification::markup::escape;
 use crate::printable;
 
 const WIDTH: usize = 960;

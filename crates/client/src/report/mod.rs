@@ -5,7 +5,7 @@
 
 mod json;
 pub(crate) mod mztab;
-mod parquet_file;
+pub(crate) mod parquet_file;
 mod rectangle;
 mod table;
 pub(crate) mod tsv;
@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 use api::SearchRequest;
 
+use crate::tables::Sheet;
 pub use crate::text::printable;
 use crate::{AnsweredBatch, RunSummary};
 
@@ -99,7 +100,11 @@ impl Report {
         let layout: Box<dyn Layout + Send> = match format {
             Format::Table => Box::new(table::Table),
             Format::Tsv => Box::new(tsv::Tsv),
-            Format::Parquet => Box::new(parquet_file::Parquet::new(&options)?),
+            Format::Parquet => {
+                let mut sheet = parquet_file::Parquet::new()?;
+                sheet.begin(&rectangle::columns(&options))?;
+                Box::new(sheet)
+            }
             Format::Json => Box::new(json::Json::new(Spool::new()?)),
             Format::MzTab => Box::new(mztab::MzTab::default()),
         };

@@ -9,31 +9,10 @@ use std::io;
 use api::{Hit, SearchRequest, Sighting};
 use context::Field;
 
-use self::Kind::{Number, Text, Whole};
 use super::Run;
+use crate::tables::Kind::{Number, Text, Whole};
+use crate::tables::{Cell, Column};
 use crate::{AnsweredBatch, FromDeposit, context_of};
-
-#[derive(Clone, Copy)]
-pub enum Kind {
-    Text,
-    Whole,
-    Number,
-}
-
-#[derive(Clone, Copy)]
-pub enum Cell<'a> {
-    Empty,
-    /// Somebody else wrote it.
-    Text(&'a str),
-    /// A text of ours, which needs no guard.
-    Plain(&'a str),
-    Whole(i64),
-    Number(f64),
-    /// A number that is shown with so many decimals.
-    Rounded(f64, usize),
-}
-
-type Column = (&'static str, Kind);
 
 const QUERY_COLUMNS: [Column; 4] =
     [("file", Text), ("id", Text), ("query_mz", Number), ("query_charge", Whole)];

@@ -48,7 +48,6 @@ impl Library {
         self.0.par_sort_by_key(|entry| (entry.spectrum.charge, entry.spectrum.key));
     }
 
-    #[allow(dead_code, reason = "for the example planted_variants")]
     pub fn peptides(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(|entry| entry.peptide.as_str())
     }

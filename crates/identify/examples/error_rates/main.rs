@@ -4,6 +4,7 @@
 
 mod library;
 mod modelled;
+mod proteins;
 mod small_runs;
 
 use api::{Hit, QValues, QuerySpectrum, SearchRequest, Winner};
@@ -11,7 +12,7 @@ use clap::{Parser, ValueEnum};
 use generator::{QueryMix, QuerySource, World};
 use rayon::prelude::*;
 use spectra::{Query, Spectrum};
-use spectramesh_identify::{assess, decoy_of, peptide_key, q_values, search_options};
+use spectramesh_identify::{assess, decoy_of, peptide_key, q_values, search_options, sequence_of};
 
 use crate::library::{FOREIGN_LAB, Library};
 use crate::modelled::ModelledMesh;
@@ -34,6 +35,9 @@ struct Arguments {
     /// Measure runs with few true matches instead, drawn from these queries.
     #[arg(long)]
     small_runs: bool,
+    /// Measure the proteins of so many samples instead, each with that many queries.
+    #[arg(long)]
+    samples: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -55,9 +59,10 @@ struct Outcome {
 }
 
 fn main() {
-    let Arguments { seed, library: kind, spectra, queries, most_replicates, small_runs } =
+    let Arguments { seed, library: kind, spectra, queries, most_replicates, small_runs, samples } =
         Arguments::parse();
     let options = &search_options(&mut SearchRequest::default()).expect("the defaults are valid");
+    let mut held = Vec::new();
     let search: Box<Search> = if kind == Kind::Modelled {
         let mesh = ModelledMesh::new(seed, spectra, most_replicates);
         Box::new(move |query| mesh.search(query, options))
@@ -66,6 +71,7 @@ fn main() {
         if kind == Kind::Mislabelled {
             library.mislabel(0.01, seed);
         }
+        held.extend(library.peptides().filter(|_| samples.is_some()).map(str::to_owned));
         Box::new(move |query| library.search(query, options))
     };
 
@@ -87,6 +93,18 @@ fn main() {
         let mix = |unheld_share| QueryMix { unheld_share, ..QueryMix::default() };
         let (held, others) = (compete_all(mix(0.0), queries / 20), compete_all(mix(1.0), queries));
         return small_runs::report(&held, &others, seed);
+    }
+    if let Some(samples) = samples {
+        let runs = Vec::from_iter((0..samples).map(|stream| {
+            let mix = || QueryMix { stream, ..QueryMix::default() };
+            let source = World::new(seed).queries(mix());
+            let truth = (0..queries).filter_map(|number| sequence_of(&source.peptide(number)));
+            (
+                compete_all(mix(), queries).into_iter().flatten().map(|it| it.0).collect(),
+                truth.collect(),
+            )
+        }));
+        return proteins::report(&runs, held.iter().map(String::as_str), seed);
     }
     let (winners, outcomes): (Vec<Winner>, Vec<Outcome>) =
         compete_all(QueryMix::default(), queries).into_iter().flatten().unzip();

@@ -13,6 +13,7 @@ mod refutation;
 
 use api::{Hit, Problem, QuerySpectrum, SearchRequest, SpectrumResult};
 use formats::Composition;
+use serde::{Deserialize, Serialize};
 use spectra::SearchOptions;
 
 use self::explanation::Residue;
@@ -40,7 +41,7 @@ const MIN_SHIFTED_IONS: u32 = 3;
 const MAX_REACH: u32 = 50;
 
 /// A library's peptide, and what would have to change in it to give a spectrum.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Candidate {
     /// Its score is that of the spectrum without the shift.
     pub hit: Hit,

@@ -13,7 +13,7 @@ use super::explanation::{Residue, mass_of};
 use super::fit::ladder;
 use super::fragments::Fragments;
 use crate::digest::{base_count, is_nucleic, spans_of};
-use crate::proteins::{STOP, read_fasta};
+use crate::fasta::{STOP, read_fasta};
 
 /// About three human proteomes. Each takes some 130 bytes.
 const MAX_PARENTS: usize = 12_000_000;

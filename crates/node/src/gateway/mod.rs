@@ -4,6 +4,7 @@ mod absences;
 mod answer;
 mod batch_counts;
 mod batch_search;
+mod budget_endpoint;
 mod bundle_endpoint;
 mod caller;
 mod cancel_on_hangup;
@@ -176,6 +177,7 @@ pub async fn run(
         .route("/v1/retired", get(retired::list))
         .route("/v1/renumbered", post(renumbering::answer))
         .route("/v1/filter-marks", post(filter_marks::answer))
+        .route("/v1/budget", get(budget_endpoint::answer))
         .route("/web/searches", post(bundle_endpoint::search))
         .route("/web/peptide.json", get(web::composition))
         .route("/openapi.json", get(async || Json(api::openapi())))

@@ -49,7 +49,9 @@ impl ResourceShares {
     ) -> Result<Claim, Problem> {
         let search_cost = search::batch_cost(&batch.params.options, batch.packed.len());
         let cost = match batch.params.work {
-            Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks => search::LOOKUP_COST,
+            Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks | Work::Budget => {
+                search::LOOKUP_COST
+            }
             Work::Sightings(_) => search_cost.max(search::LOOKUP_COST),
             Work::Search | Work::LeaseRefresh => search_cost,
         };

@@ -176,6 +176,13 @@ impl LeafLink {
             }
         }
         let (request, verdict) = (waiting.request, verdict.map_err(Obstacle::reason));
+        if verdict.is_ok() && request.params.work == Work::Budget {
+            let left = access.left_for(&request.params).filter(|_| !request.entries.is_empty());
+            let count =
+                left.map(|left| (request.targets[0].ordinal, left.saturating_add(1).into()));
+            let reply = Reply { counts: Vec::from_iter(count), ..Reply::covering(&request) };
+            return actions.replies.push(Up::Reply(reply));
+        }
         let (BatchParams { batch, is_repeat, .. }, before) = (&*request.params, actions.log.len());
         if !(*is_repeat && self.logged.contains(batch)) {
             actions.add_to_log(&request, verdict);
@@ -200,8 +207,9 @@ impl LeafLink {
     ) -> Result<u64, Obstacle> {
         let declined = |decline| Obstacle::Lasting(Reason::Declined(decline));
         let params = &waiting.request.params;
-        let has_budget =
-            params.work != Work::LeaseRefresh && access.check(params).map_err(declined)?;
+        let has_budget = params.work != Work::LeaseRefresh
+            && access.check(params).map_err(declined)?
+            && params.work != Work::Budget;
         state.check(self.lab, &mut waiting.request, waiting.round)?;
         let request = &waiting.request;
         state.lease.check_contexts(request, waiting.round)?;

@@ -222,6 +222,9 @@ pub enum Work {
     /// How often each lab has seen each query entry. It is a look-up of spectra: every lab gets all
     /// entries, so no bin or ceiling needs to know what sightings cover. Since level 17.
     Sightings(SightingOptions),
+    /// What is left of the researcher's budget. It travels as a look-up of one peptide does, and costs
+    /// nothing. A lab counts one more than is left, or nothing if it trusts the researcher. Since level 17.
+    Budget,
 }
 
 impl Work {
@@ -229,7 +232,11 @@ impl Work {
     pub fn is_lookup(&self) -> bool {
         matches!(
             self,
-            Work::Lookup(_) | Work::Sequences(_) | Work::FilterMarks | Work::Sightings(_)
+            Work::Lookup(_)
+                | Work::Sequences(_)
+                | Work::FilterMarks
+                | Work::Sightings(_)
+                | Work::Budget
         )
     }
 
@@ -276,7 +283,7 @@ impl BatchParams {
     pub fn level(&self) -> Option<u16> {
         match self.work {
             Work::FilterMarks => Some(16),
-            Work::Sightings(_) => Some(17),
+            Work::Sightings(_) | Work::Budget => Some(17),
             _ => None,
         }
     }

@@ -36,7 +36,7 @@ pub fn note_doubts(request: &SearchRequest, checkpoint: &Checkpoint, run: &mut I
     let mut labs = checkpoint.filter().labs_in_doubt().filter(|_| has_filter(request));
     if let Some(first) = labs.next() {
         run.summary.uneven_coverage = true;
-        run.warnings.push(format!(
+        run.note(format!(
             "Some labs, such as {first}, could not say whether a context was corrected before the run \
              was resumed. Their earlier matches may be from deposits that --where no longer keeps. To \
              be sure, pass --restart."

@@ -1,22 +1,26 @@
 //! `spectramesh identify`: from a run to peptides and proteins, with q-values.
 
-mod copies;
 mod corrections;
+mod dry_run;
+mod flags;
+mod merge;
+mod outcome;
 mod reading;
 mod resumed;
 mod variants;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, BufRead, Read};
-use std::path::PathBuf;
+use std::io;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use api::{Coverage, SearchRequest};
-use client::identification::{Checkpoint, Identification, Settings};
+use client::identification::{
+    Checkpoint, Contents, Identification, Marks, Settings, refuse_copies,
+};
 use client::{Credentials, Gateways, RunPlan};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -24,145 +28,23 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::corrections::forget_corrected;
+pub use self::flags::Arguments;
+use self::flags::GivenProteins;
+use self::outcome::sum_up;
 use self::reading::RunReader;
-use self::variants::VariantPlan;
 use super::search::{INCOMPLETE, fail_for_want_of_labs, progress_bar};
-use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
-use crate::lab_selection::LabSelection;
-use crate::protein_input::open_fasta;
-use crate::run_flags::RunFlags;
-use crate::tolerances::Tolerances;
 
-const DEFAULT_DEADLINE_MS: i64 = 5000;
 const RESTLESS: &str = "deposits keep being withdrawn or corrected while the run is searched";
 const UNREADABLE: &str = "cannot read the results";
 /// The pauses before batches are searched again because something was taken away meanwhile. The
 /// second is for a gateway that had not heard of it yet.
 const PAUSES_BEFORE_REPEATING: [Duration; 2] = [Duration::ZERO, Duration::from_secs(10)];
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// MGF, mzML or mzXML, gzipped or not. The q-values are counted over all of them together.
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
-    /// The folder for the tables and the report. An unfinished run there is resumed.
-    #[arg(short, long, value_name = "DIR")]
-    output: PathBuf,
-    /// Proteins to find the peptides in, gzipped or not.
-    #[arg(long, value_name = "FILE")]
-    fasta: Option<PathBuf>,
-    /// The other proteins that the sample can have, such as the host's. A peptide that they have too counts for no protein of --fasta.
-    #[arg(long, value_name = "FILE", requires = "fasta")]
-    background: Option<PathBuf>,
-    /// Also look for peptides that differ from a library's by one substitution or modification.
-    // It found about 180 of 248 planted variants, which a plain search cannot find. It is off because
-    // it needs a FASTA file, takes up to three more spectra of the budget for each, and gives no error
-    // rate. Turn it on for a strain that no lab may hold. See journal/variants.md.
-    #[arg(long, requires = "fasta")]
-    variants: bool,
-    /// The false discovery rate up to which a confident match is identified [default: 0.01].
-    #[arg(long, value_name = "RATE")]
-    fdr: Option<f64>,
-    /// Print the counts, the coverage and the warnings as one JSON object.
-    #[arg(long)]
-    json: bool,
-    /// Leave faulty spectra out, and list them, instead of stopping.
-    // As for `search --skip-invalid`, which says what it gains and why it is off.
-    #[arg(long)]
-    skip_invalid: bool,
-    /// Search everything again, even if an unfinished run could be resumed.
-    // It lets the whole run see the newest deposits; that gain was not measured. It is off because
-    // searching again spends the budget at guarded labs. Turn it on if the unfinished run is old.
-    // See journal/identification.md.
-    #[arg(long)]
-    restart: bool,
-    #[command(flatten)]
-    run: RunFlags,
-    #[command(flatten)]
-    options: Options,
-    #[command(flatten)]
-    connection: Connection,
-    /// With --mesh: as which of its researchers [default: the first].
-    #[arg(long, value_name = "NAME")]
-    researcher: Option<String>,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Matching")]
-struct Options {
-    #[command(flatten)]
-    tolerances: Tolerances,
-    /// How long each batch waits for slow labs [default: 5000].
-    #[arg(long, value_name = "MS")]
-    deadline_ms: Option<i64>,
-    #[command(flatten)]
-    labs: LabSelection,
-}
-
-impl Arguments {
-    fn settings(
-        &self,
-        earlier: Option<&EarlierSearch>,
-        after: Option<&EarlierSearch>,
-    ) -> anyhow::Result<Settings> {
-        let fdr = self.fdr.or_else(|| earlier?.fdr()).unwrap_or(api::DEFAULT_FDR);
-        ensure!(fdr > 0.0 && fdr < 1.0, "--fdr must lie between 0 and 1; 0.01 is 1%");
-        let given = &self.options;
-        let mut request = SearchRequest {
-            deadline_ms: given.deadline_ms,
-            ..given.tolerances.set_in(given.labs.request(after))
-        };
-        if let Some(earlier) = earlier {
-            // A match is judged only against the usual ten peptides, whatever a search had.
-            request = SearchRequest {
-                k: None,
-                distinct: None,
-                min_score: None,
-                ..earlier.repeat(request)
-            };
-        }
-        request.deadline_ms.get_or_insert(DEFAULT_DEADLINE_MS);
-        let options =
-            identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
-        let (files, fasta) = (self.files.clone(), self.fasta.clone());
-        Ok(Settings { files, fasta, background: self.background.clone(), fdr, request, options })
-    }
-
-    fn proteins(&self, request: &SearchRequest) -> anyhow::Result<Option<GivenProteins>> {
-        let Some(path) = &self.fasta else { return Ok(None) };
-        let variants = self.variants.then(|| {
-            let request = identify::shift_request(request).map_err(|it| anyhow!(it.detail))?;
-            // A peptide of the background is no variant of another, so it competes as a parent.
-            let mut proteins = open_fasta(path, "--fasta")?;
-            if let Some(background) = &self.background {
-                proteins = Box::new(
-                    proteins.chain(&b"\n"[..]).chain(open_fasta(background, "--background")?),
-                );
-            }
-            let parents = identify::Parents::read(proteins)
-                .with_context(|| format!("cannot use {} for --variants", path.display()))?;
-            anyhow::Ok(VariantPlan { parents: Arc::new(parents), plan: self.run.plan(request) })
-        });
-        Ok(Some(GivenProteins {
-            variants: variants.transpose()?,
-            fasta: open_fasta(path, "--fasta")?,
-            background: self
-                .background
-                .as_ref()
-                .map(|it| open_fasta(it, "--background"))
-                .transpose()?,
-        }))
-    }
-}
-
-struct GivenProteins {
-    fasta: Box<dyn BufRead>,
-    background: Option<Box<dyn BufRead>>,
-    variants: Option<VariantPlan>,
-}
-
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if arguments.merge {
+        return merge::run(&arguments);
+    }
     let earlier = arguments.options.labs.search_to_repeat()?;
     let after = arguments.options.labs.search_to_go_on_from()?;
     let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
@@ -177,22 +59,35 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             path.display()
         );
     }
-    copies::refuse_copies(&settings.files)?;
+    let marks =
+        settings.files.iter().map(|it| Marks::of_file(it)).collect::<Result<Vec<_>, _>>()?;
+    refuse_copies(&settings.files, &marks)?;
     arguments.options.labs.refuse_to_overwrite(&folder.join("summary.json"), false)?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     if let Some(after) = &after {
         after.drop_outdated_counts(&mut settings.request, &credentials)?;
     }
     let proteins = arguments.proteins(&settings.request)?;
+    if arguments.dry_run {
+        return dry_run::run(&arguments, &settings, credentials);
+    }
     let has_variants = proteins.as_ref().is_some_and(|it| it.variants.is_some());
-    client::identification::check_folder(folder, proteins.is_some(), has_variants)
+    Contents { has_proteins: proteins.is_some(), has_variants, has_parquet: arguments.parquet }
+        .check_folder(folder)
         .with_context(|| format!("cannot write in {}", folder.display()))?;
     let search = what_is_searched(&settings, &credentials)?;
     let is_new = !folder.exists();
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
 
-    let outcome =
-        identify_into_folder(&arguments, settings, credentials, &search, proteins, earlier, after);
+    let outcome = identify_into_folder(
+        &arguments,
+        settings,
+        credentials,
+        &search,
+        (proteins, marks),
+        earlier,
+        after,
+    );
     if outcome.is_err() {
         if folder.join(Checkpoint::FILE_NAME).exists() {
             eprintln!("The results so far are saved. Run the same command again to continue.");
@@ -234,7 +129,7 @@ fn identify_into_folder(
     settings: Settings,
     credentials: Credentials,
     search: &serde_json::Value,
-    proteins: Option<GivenProteins>,
+    (proteins, marks): (Option<GivenProteins>, Vec<Marks>),
     earlier: Option<EarlierSearch>,
     after: Option<EarlierSearch>,
 ) -> anyhow::Result<ExitCode> {
@@ -254,7 +149,15 @@ fn identify_into_folder(
             "Resuming: {done} batches were searched before. --restart would search them again."
         );
     }
-    let (request, fdr) = (settings.request.clone(), settings.fdr);
+    let done = checkpoint.sizes().into_iter().filter(|(key, _)| !checkpoint.is_asked_again(key));
+    let (done, gateways) =
+        (done.map(|it| u64::from(it.1)).sum(), Gateways::new(credentials.clone())?);
+    if let Some(warning) =
+        unless_interrupted(async { Ok(gateways.warn_of_budget(&settings, done).await) })?
+    {
+        eprintln!("warning: {warning}");
+    }
+    let request = settings.request.clone();
     let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();
     let mut pause = Duration::ZERO;
     let mut run = loop {
@@ -284,6 +187,7 @@ fn identify_into_folder(
             "A deposit or a lab was taken away during the search for variants, so it is repeated."
         );
     };
+    run.marks = marks;
     resumed::note_gaps(&request, &checkpoint, &mut run);
     corrections::note_doubts(&request, &checkpoint, &mut run);
     if let Some(after) = after {
@@ -292,18 +196,20 @@ fn identify_into_folder(
             after.check_counts(&request, &summary.coverage, &credentials)?;
         }
     }
-    if let Some(GivenProteins { fasta, background, .. }) = proteins {
-        if let Some(background) = background {
-            run.mark_background(background)
-                .context("cannot use the file given with --background")?;
-        }
-        run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
+    let mut are_all_looked_up = true;
+    if let Some(GivenProteins { files, .. }) = proteins {
+        run.infer_proteins(files)?;
+        let gateways = Gateways::new(credentials.clone())?;
+        are_all_looked_up =
+            unless_interrupted(async { Ok(gateways.find_holdings(&mut run).await?) })
+                .context("cannot look up the proteins")?;
+        run.judge_samples();
     }
-    run.write(folder).with_context(cannot_write)?;
+    run.write(folder, arguments.parquet).with_context(cannot_write)?;
     if let Some(earlier) = earlier {
         earlier.warn_of_differences(&request, &run.summary.coverage, &credentials);
     }
-    sum_up(arguments, &run, fdr);
+    sum_up(arguments, &run);
     if !run.summary.has_any_lab {
         checkpoint.remove().with_context(cannot_write)?;
         return Ok(fail_for_want_of_labs());
@@ -313,7 +219,7 @@ fn identify_into_folder(
         return Ok(fail_for_want_of_labs());
     }
     let is_whole = of_variants.into_iter().chain([&run.summary]).all(|it| it.has_all_wanted());
-    if arguments.run.require_complete && !is_whole {
+    if arguments.run.require_complete && !(is_whole && are_all_looked_up) {
         eprintln!(
             "error: some labs are still missing. The same command asks again for just the batches \
              that lack one, and --exclude-labs searches without a lab."
@@ -443,47 +349,5 @@ async fn interruption() -> io::Result<()> {
     tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-    }
-}
-
-fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
-    eprint!("{}", run.summary);
-    for warning in &run.warnings {
-        eprintln!("warning: {warning}");
-    }
-    if run.files.len() > 1 {
-        run.files.iter().for_each(|file| eprintln!("{file}"));
-    }
-    let counts = run.counts();
-    eprintln!(
-        "Of {} spectra, {} have hits and {} are confident. At a false discovery rate of {}, {} spectra \
-         and {} peptides are identified.",
-        run.summary.spectra,
-        run.summary.spectra_with_hits,
-        counts.confident_spectra,
-        fdr,
-        counts.identified_spectra,
-        counts.identified_peptides,
-    );
-    match counts.protein_groups {
-        Some(1) => eprintln!("There is 1 protein group."),
-        Some(groups) => eprintln!("There are {groups} protein groups."),
-        None => {}
-    }
-    if let Some(words) = run.specificity_in_words() {
-        eprintln!("{words}");
-    }
-    if let Some(variants) = &run.variants {
-        let (searched, confident) = (variants.summary.spectra, variants.confident());
-        eprintln!(
-            "Spectra searched for variants: {searched}. Confident candidates in variants.tsv: {confident}."
-        );
-        if searched > 0 {
-            eprint!("{}", variants.summary);
-        }
-    }
-    eprintln!("The report is {}.", arguments.output.join("report.html").display());
-    if arguments.json {
-        println!("{}", run.to_json());
     }
 }

@@ -17,13 +17,13 @@ pub fn note_gaps(request: &SearchRequest, checkpoint: &Checkpoint, run: &mut Ide
     }
     if let Some(first) = grown.first() {
         run.summary.uneven_coverage = true;
-        run.warnings.push(format!(
+        run.note(format!(
             "Some labs, such as {first}, have joined or deposited since the run was begun, and its \
              earlier batches lack those deposits. To search them too, pass --restart."
         ));
     }
     if let batches @ 1.. = checkpoint.repeated_in_vain {
-        run.warnings.push(format!(
+        run.note(format!(
             "{batches} batches keep their earlier answers, because the new ones lack a lab that those \
              had. To do without that lab, pass --restart."
         ));

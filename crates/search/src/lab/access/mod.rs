@@ -33,6 +33,12 @@ impl Access {
         }
     }
 
+    /// What is left of today's budget, unless such a search costs none.
+    pub(crate) fn left_for(&self, params: &BatchParams) -> Option<u64> {
+        let left = self.budgets.limit.saturating_sub(self.budgets.used(&params.researcher));
+        (self.check(params) == Ok(true)).then_some(left)
+    }
+
     /// One fetch of peaks gives away what a hundred standard searches would, so it takes trust.
     pub(crate) fn check_fetch(&self, fetch: &PeaksFetch) -> Result<(), Decline> {
         match self.policy.permission(&fetch.researcher, &fetch.groups) {

@@ -1,0 +1,84 @@
+//! Asking which proteins the labs hold a specific peptide of. Absence proves nothing about any other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::{MAX_LOOKUP_SEQUENCES, SequencesRequest};
+
+use super::Identification;
+use super::reference::Holding;
+use crate::{Error, Gateways, printable};
+
+/// So many peptides of each protein are asked for first. For most, that spares the rest.
+const LIKELIEST: usize = 8;
+
+impl Gateways {
+    /// Looks up the tryptic peptides of the proteins that no hit of the run is of, in the deposits
+    /// that the run has searched. Call it once the proteins are inferred, and before they are judged.
+    ///
+    /// False if a missing lab has left a protein in doubt.
+    pub async fn find_holdings(&self, run: &mut Identification) -> Result<bool, Error> {
+        let Some(reference) = run.reference.as_ref().filter(|it| it.excerpt.is_whole) else {
+            return Ok(true);
+        };
+        let mut coverages = Vec::from_iter(run.files.iter().map(|it| &*it.coverage));
+        coverages.retain(|it| it.covered.values().any(|&deposits| deposits > 0));
+        coverages.dedup();
+        let mut as_of = BTreeMap::new();
+        for (lab, &deposits) in coverages.iter().flat_map(|it| &it.covered).filter(|it| *it.1 > 0) {
+            as_of.entry(lab.clone()).and_modify(|it| *it = deposits.min(*it)).or_insert(deposits);
+        }
+        let request = &run.settings.request;
+        let options = SequencesRequest {
+            deadline_ms: request.deadline_ms,
+            as_of: Some(as_of.clone()),
+            after: request.after.clone(),
+            filter: request.filter.clone(),
+            ..SequencesRequest::default()
+        };
+
+        // Each protein with its specific peptides, and the coverages in which none is known to lie.
+        let (of_hits, mut open) = (run.holdings_of_hits(), Vec::new());
+        for (&place, entry) in &reference.excerpt.entries {
+            let mut peptides = entry.tryptic_peptides();
+            peptides.retain(|it| reference.is_specific(it));
+            let known = Vec::from_iter(peptides.iter().filter_map(|it| of_hits.get(it)).flatten());
+            let mut lacking = coverages.clone();
+            lacking.retain(|coverage| !known.iter().any(|it| it.is_within(coverage)));
+            open.extend((!peptides.is_empty()).then_some((place, peptides, lacking)));
+        }
+        let (mut holdings, mut missing) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+        open.retain(|it| !it.2.is_empty());
+        let all: usize = open.iter().map(|it| it.1.len()).sum();
+        let first = if all <= MAX_LOOKUP_SEQUENCES { all } else { LIKELIEST };
+        for (skipped, taken) in [(0, first), (first, all)] {
+            let wanted = open.iter().flat_map(|it| it.1.iter().skip(skipped).take(taken).cloned());
+            let wanted = Vec::from_iter(BTreeSet::from_iter(wanted));
+            let found = self.lookup_all(&wanted, &options).await?;
+            let coverage = &found.summary.coverage;
+            missing.extend(coverage.wanted_but_missing().map(|it| (it.0.clone(), it.1.clone())));
+            for (place, peptides, lacking) in &mut open {
+                for lab in peptides.iter().filter_map(|it| found.labs.get(it)).flatten() {
+                    let Some(&deposits) = as_of.get(&lab.lab) else { continue };
+                    let (before, retired) = (lacking.len(), coverage.retired_count(&lab.lab));
+                    let holding = Holding { lab: lab.lab.clone(), deposits, retired };
+                    lacking.retain(|coverage| !holding.is_within(coverage));
+                    if lacking.len() < before {
+                        holdings.entry(*place).or_default().insert(holding);
+                    }
+                }
+            }
+            open.retain(|it| !it.2.is_empty());
+        }
+
+        let doubt = missing.first_key_value().filter(|_| !open.is_empty()).map(|(lab, reason)| {
+            format!(
+                "Labs were missing when the proteins were looked up, such as {lab} ({}). They may \
+                 hold some of the {} proteins that are `not_searchable`.",
+                printable(reason),
+                open.len()
+            )
+        });
+        run.reference.as_mut().expect("it was there").holdings = Some(holdings);
+        Ok(doubt.map(|doubt| run.note(doubt)).is_none())
+    }
+}
