@@ -14,4 +14,4 @@ Giving up on a leaf as soon as it refuses a connection would have sent every lab
 
 ## Tests
 
-`restarted_lab_waits_for_leaves_that_are_gone.py` failed before the fix. `a_lab_that_restarts_goes_back_to_the_leaves_that_worked` has a lost region too.
+`restarted_lab_waits_for_leaves_that_are_gone.py` failed before the fix, and now takes 0.6 s. `a_lab_that_restarts_goes_back_to_the_leaves_that_worked` has a lost region too.

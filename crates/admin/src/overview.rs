@@ -148,6 +148,12 @@ impl AdminFolder {
             self.all_certified()?.into_iter().partition(|node| revoked.covers(node));
         let labs_of =
             |nodes: &[Identity]| BTreeSet::from_iter(nodes.iter().filter_map(Identity::lab_id));
+        let is_without_a_key = |old: &&Identity| {
+            !certified.iter().any(|it| (it.lab_id(), &it.name) == (old.lab_id(), &old.name))
+        };
+        let given_up = BTreeSet::from_iter(
+            shut_out.iter().filter(is_without_a_key).filter_map(Identity::lab_id),
+        );
         let shut_out = &labs_of(&shut_out) - &labs_of(&certified);
         let keys = certified.iter().chain(last_check_ins.iter().map(|seen| &seen.node));
         let mut twins = nodes_with_several_keys(keys);
@@ -163,7 +169,7 @@ impl AdminFolder {
             let lines = lines.zip(&roster.labs);
             Vec::from_iter(lines.map(|((mut line, found), lab)| {
                 line.warnings.extend(twins.remove(&lab.id).into_iter().flatten());
-                line.with(found, short.contains(&lab.id))
+                line.with(found, short.contains(&lab.id), given_up.contains(&lab.id))
             }))
         });
         let healthy = directory.iter().all(|line| line.trouble.is_none())
@@ -186,11 +192,15 @@ impl AdminFolder {
 }
 
 impl LabLine {
-    /// A silent node is trouble while the others miss it. Otherwise the lab has taken it out of `peers`.
-    fn with(self, diagnosis: Diagnosis, misses_a_node: bool) -> LabLine {
+    /// A silent or revoked node is trouble while the others miss it. Otherwise the lab has taken it out
+    /// of `peers`.
+    fn with(self, diagnosis: Diagnosis, misses_a_node: bool, has_revoked_node: bool) -> LabLine {
         let silent = diagnosis.findings.iter().find(|it| it.is_of_silence() && misses_a_node);
         let silent = silent.map(|it| it.node.as_ref().unwrap_or(&self.name));
         let trouble = self.trouble.or(silent.map(|node| format!("{node} does not report")));
+        let is_listed =
+            || "a node in its `peers` is down; if that is the revoked one, take it out".into();
+        let trouble = trouble.or_else(|| (misses_a_node && has_revoked_node).then(is_listed));
         LabLine { trouble, diagnosis, ..self }
     }
 }

@@ -4,6 +4,7 @@ pub mod absentees;
 mod administering;
 mod all_changes;
 mod bars;
+pub mod first_read;
 mod glancing;
 mod keepers;
 mod losses;
@@ -221,17 +222,21 @@ impl DirectoryClient {
     }
 
     /// The certificate's lab's deposits numbered above `after`. Linearizable.
-    pub async fn ledger(&self, mut after: u32) -> Result<DepositPage, DirectoryError> {
-        let (mut deposits, mut era) = (Vec::new(), None);
+    pub async fn ledger(&self, after: u32) -> Result<DepositPage, DirectoryError> {
+        self.rest_of_ledger(self.ledger_page(after).await?).await
+    }
+
+    async fn rest_of_ledger(&self, mut page: DepositPage) -> Result<DepositPage, DirectoryError> {
+        let (mut deposits, era) = (Vec::new(), page.era);
         loop {
-            let mut page = self.ledger_page(after).await?;
-            if era.replace(page.era).is_some_and(|earlier| earlier != page.era) {
-                return Err(DirectoryError::NewEra);
-            }
-            after = page.deposits.last().map_or(page.count, |last| last.number);
+            let after = page.deposits.last().map_or(page.count, |last| last.number);
             deposits.append(&mut page.deposits);
             if after >= page.count {
                 return Ok(DepositPage { deposits, ..page });
+            }
+            page = self.ledger_page(after).await?;
+            if page.era != era {
+                return Err(DirectoryError::NewEra);
             }
         }
     }
@@ -333,6 +338,11 @@ impl DirectoryClient {
     /// reply that keeps coming is never given up, since the next try would take as long.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.replicas()[slot];
+        if matches!(request, Request::MarkedPage { .. })
+            && replica.version(PING_AFTER + TRAVEL).await? < net::Level::THIRD
+        {
+            return Err(DirectoryError::Invalid("the replica's release lacks this call".into()));
+        }
         let expected_silence = match request {
             Request::Changes { cursor, .. } if self.paging().is_far_behind(*cursor) => {
                 paging::PATIENCE

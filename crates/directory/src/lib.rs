@@ -47,6 +47,7 @@ mod witness;
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
 pub use client::absentees::{Absence, Absentees};
+pub use client::first_read::MarkedLedger;
 pub use client::spreading::Unheard;
 pub use era::{Cursor, Era, Stamp, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;

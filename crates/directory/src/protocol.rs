@@ -14,7 +14,7 @@ use crate::state::{Amendment, Command, LabChange};
 use crate::tree::{Chart, DrainState, Orders, Registration};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
-    OwnLab, Reading, ReplicaStatus, ResearcherSummary, Roster, SealedRevocation,
+    OwnLab, Reading, ReplicaStatus, ResearcherSummary, Revocation, Roster, SealedRevocation,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -66,6 +66,8 @@ pub enum Request {
     Bars { after: Option<[u8; 32]> },
     Keepers(KeeperCall),
     Notices,
+    // Since level 17.
+    MarkedPage { after: u32, notes_start: bool },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -98,6 +100,18 @@ pub enum Reply {
     Notices(Vec<Vec<u8>>),
     /// With [`News::bars`]. Since level 17.
     NewsForLab(News, u32),
+    MarkedPage(Box<MarkedPage>),
+}
+
+/// A page of a lab's records, after what the directory had of it a moment before.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MarkedPage {
+    pub era: Era,
+    pub was_confirmed: bool,
+    /// Their first page.
+    pub bars: Vec<[u8; 32]>,
+    pub losses: Vec<Revocation>,
+    pub page: DepositPage,
 }
 
 impl Reply {

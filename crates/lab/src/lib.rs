@@ -74,6 +74,8 @@ pub async fn run(
     let revocations = HeldRevocations::open(data_dir, &endpoint, tree.replicas.clone())?;
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
+    let quickest = tokio::spawn(directory.clone().quickest());
     let (storage, boot) = open_disk(config, data_dir, library, &endpoint, (id, &name)).await?;
     // 0.2.0 would take the ledger's newer lines for damage, and drop them.
     revocations.bar_earlier_releases();
@@ -82,11 +84,18 @@ pub async fn run(
         None => None,
     };
 
-    let directory = DirectoryClient::new(endpoint.clone(), tree.replicas.clone());
     let access =
         AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
-    let driver = Driver::start(id, boot, storage.clone(), directory.clone(), peers, access.clone());
+    let driver = Driver::start(
+        id,
+        boot,
+        storage.clone(),
+        directory.clone(),
+        quickest,
+        peers,
+        access.clone(),
+    );
     directory::founding::era_of(endpoint.config()).inspect(|era| driver.send(Event::Founded(*era)));
     let (disk, asking) = (storage.clone(), directory.clone());
     tokio::spawn(async move { disk.old_machines.see_handover_through(&asking).await });

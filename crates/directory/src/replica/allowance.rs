@@ -48,7 +48,10 @@ impl Allowance {
         let mut charge =
             Charge { _call: call.map_err(|_| busy(self.most_calls, "calls"))?, _page: None };
         match request {
-            Request::DepositPage { .. } | Request::Bars { .. } => {
+            Request::DepositPage { .. } | Request::Bars { .. } | Request::MarkedPage { .. } => {
+                if let Request::MarkedPage { notes_start: true, .. } = request {
+                    self.pay_for_log(ENTRY_BYTES).await;
+                }
                 let page = timeout(TIMEOUT / 2, self.pages.clone().acquire_owned()).await;
                 charge._page = page.map_err(|_| busy(PAGES, "pages of its records"))?.ok();
             }

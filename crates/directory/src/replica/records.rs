@@ -9,6 +9,7 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::Core;
+use crate::protocol::MarkedPage;
 use crate::protocol::TIMEOUT;
 use crate::state::{
     Command, LabChange, Lookup, MAX_NAMES_AT_ONCE, Outcome, RecordsChange, VOLUME, Volume, VolumeId,
@@ -45,6 +46,33 @@ impl Core {
         };
         let volume = self.volume(id).await?;
         self.machine.read().state.ledger_from(lab, after, &volume).map(shorten)
+    }
+
+    pub async fn marked_page(
+        self: &Arc<Core>,
+        lab: LabId,
+        after: u32,
+        notes_start: bool,
+    ) -> Result<MarkedPage, DirectoryError> {
+        self.require_ready()?;
+        if notes_start {
+            self.require_current().await?;
+            self.change_lab(lab, None, LabChange::Start).await?;
+        }
+        self.catch_up().await?;
+        let (era, was_confirmed, bars, losses) = {
+            let state = &self.machine.read().state;
+            let losses = state.losses_of(lab).into_iter().map(|(loss, mark)| loss.record(mark));
+            let is_confirmed = state.summary_of(lab)?.is_confirmed;
+            (state.cursor().era, is_confirmed, state.bars_after(lab, None)?, losses.collect())
+        };
+        Ok(MarkedPage {
+            era,
+            was_confirmed,
+            bars,
+            losses,
+            page: self.deposit_page(lab, after).await?,
+        })
     }
 
     /// Only for a volume that is lost, since these records have no names.

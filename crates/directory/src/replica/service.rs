@@ -45,6 +45,10 @@ impl Core {
                 self.catch_up().await?;
                 self.deposit_page(lab, after).await.map(Reply::DepositPage)
             }
+            Request::MarkedPage { after, notes_start } => {
+                let all = self.marked_page(lab_of(caller)?, after, notes_start).await?;
+                Ok(Reply::MarkedPage(Box::new(all)))
+            }
             Request::Bars { after } => {
                 let lab = lab_of(caller)?;
                 self.require_ready()?;

@@ -9,8 +9,10 @@ use library::Library;
 use crate::driver::Driver;
 use crate::machine::Fact;
 
-/// A log that takes longer than this is checked on while the lab answers. That risks no answer,
-/// for the index has checksums of its own.
+/// A larger log is checked while the lab answers, and so is the rest of one that takes too long.
+/// That risks no answer, for the index has checksums of its own.
+const MOST_FILES_AT_START: usize = 2000;
+const MOST_SPECTRA_AT_START: u64 = 1_000_000;
 const START_BUDGET: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 /// How often a file that could not be read or removed is tried again, and the log is looked at
@@ -33,6 +35,11 @@ pub fn check_at_start(library: &Library, ledger: &[Fact]) {
     let began = Instant::now();
     let mut digests = library.digests();
     digests.retain(|digest| library.is_unchecked(digest));
+    if digests.len() > MOST_FILES_AT_START
+        || library.index().snapshot().spectra() > MOST_SPECTRA_AT_START
+    {
+        return;
+    }
     for digest in digests.iter().take_while(|_| began.elapsed() < START_BUDGET) {
         // The library remembers what it finds.
         let _ = library.verify(digest);

@@ -9,7 +9,7 @@ use spectra::LabId;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::driver::{Driver, losses_on_record};
+use crate::driver::Driver;
 use crate::machine::Event;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ impl LossWatch {
     }
 
     pub async fn on_record(&self) -> Result<Losses, DirectoryError> {
-        losses_on_record(&self.directory, self.lab).await
+        self.directory.losses_on_record(self.lab).await
     }
 
     /// Returns what has been given up.

@@ -3,9 +3,14 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use directory::{DirectoryClient, DirectoryError, Losses, Publication, Reading, Restoration};
+use directory::{
+    DepositPage, DirectoryClient, DirectoryError, MarkedLedger, Publication, Reading, Restoration,
+};
+use futures::future::OptionFuture;
 use library::{Digest, Error, Library, SpectrumHashes};
+use parking_lot::Mutex;
 use spectra::LabId;
+use tokio::task::JoinHandle;
 
 use crate::machine::{
     Action, Comparison, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, RecordTerms,
@@ -33,13 +38,15 @@ pub struct Effects {
     pub lab: LabId,
     pub storage: Arc<Storage>,
     pub directory: DirectoryClient,
+    /// For the first read. It dials while the disk is opened.
+    pub quickest: Mutex<Option<JoinHandle<DirectoryClient>>>,
     pub peers: Vec<Arc<Peer>>,
 }
 
 impl Effects {
     /// Returns the event in which the action ends, if it has one.
     pub async fn perform(&self, action: Action, progress: &impl ProgressSink) -> Option<Event> {
-        let Effects { lab, storage, directory, peers } = self;
+        let Effects { lab, storage, directory, peers, .. } = self;
         let compare =
             |peer: PeerId, own| peers[peer].compare(own, move |it| progress.link_version(peer, it));
         Some(match action {
@@ -55,16 +62,10 @@ impl Effects {
             }
             Action::Read { after, notes_start, reads_marks } => {
                 let reading = async {
-                    if notes_start {
-                        directory.note_start().await?;
-                    }
-                    if reads_marks {
-                        let losses = losses_on_record(directory, *lab);
-                        let ((era, digests), losses) = tokio::try_join!(directory.bars(), losses)?;
-                        progress.tell(Event::Bars(era, digests));
-                        progress.tell(Event::Losses(losses));
-                    }
-                    let page = directory.ledger(after).await?;
+                    let page = match reads_marks {
+                        true => self.read_with_marks(after, notes_start, progress).await?,
+                        false => directory.ledger(after).await?,
+                    };
                     let contexts =
                         page.deposits.iter().filter_map(|it| storage.names.open_context(it));
                     let (all, is_confirmed) = (contexts.collect(), page.is_confirmed);
@@ -224,6 +225,22 @@ impl Effects {
         })
     }
 
+    async fn read_with_marks(
+        &self,
+        after: u32,
+        notes_start: bool,
+        progress: &impl ProgressSink,
+    ) -> Result<DepositPage, DirectoryError> {
+        let quickest = self.quickest.lock().take();
+        let quickest = OptionFuture::from(quickest).await.and_then(Result::ok);
+        let reading = quickest.as_ref().unwrap_or(&self.directory);
+        let MarkedLedger { bars: (era, digests), was_confirmed, losses, page } =
+            reading.marked_ledger(self.lab, after, notes_start).await?;
+        progress.tell(Event::Bars { era, digests, was_confirmed });
+        progress.tell(Event::Losses(losses));
+        Ok(page)
+    }
+
     async fn describe(
         &self,
         digests: Vec<Digest>,
@@ -356,17 +373,6 @@ impl Effects {
             }
             progress.index().await;
         }
-    }
-}
-
-/// Asks the directory now. One that will never tell is taken to know of none.
-pub async fn losses_on_record(
-    directory: &DirectoryClient,
-    lab: LabId,
-) -> Result<Losses, DirectoryError> {
-    match directory.recorded_losses(lab).await {
-        Err(error) if !error.is_transient() => Ok(Losses::default()),
-        losses => losses,
     }
 }
 

@@ -16,7 +16,6 @@ use search::{EraId, Lease, Retirements};
 use spectra::{HistoryHash, Month};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use self::effects::losses_on_record;
 use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
 use crate::machine::{
@@ -120,6 +119,7 @@ impl Driver {
         boot: Boot,
         storage: Arc<Storage>,
         directory: DirectoryClient,
+        quickest: tokio::task::JoinHandle<DirectoryClient>,
         peers: Vec<Arc<Peer>>,
         access: Arc<AccessStore>,
     ) -> Arc<Driver> {
@@ -142,7 +142,13 @@ impl Driver {
                 waiting: HashMap::new(),
                 readers: HashMap::new(),
             }),
-            effects: Effects { lab, storage, directory, peers },
+            effects: Effects {
+                lab,
+                storage,
+                directory,
+                quickest: Mutex::new(Some(quickest)),
+                peers,
+            },
             access,
             refreshing: tokio::sync::Mutex::default(),
         });

@@ -20,8 +20,8 @@ impl MarkReads {
         self.are_due
     }
 
-    pub fn on_marks(&mut self, era: Option<Era>) {
-        self.read = era.map(|era| (era, self.confirmed_in == Some(era)));
+    pub fn on_marks(&mut self, era: Option<Era>, was_confirmed: bool) {
+        self.read = era.map(|era| (era, was_confirmed || self.confirmed_in == Some(era)));
     }
 
     /// Whether the marks that were read go with this page. If not, both must be read again.

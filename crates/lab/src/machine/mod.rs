@@ -263,8 +263,8 @@ impl LabMachine {
             Event::ContextsRecorded(outcome) => {
                 mirror.on_written(outcome, inventory.ledger_mut(), reconciler, turn)
             }
-            Event::Bars(era, digests) => {
-                reconciler.on_marks(era);
+            Event::Bars { era, digests, was_confirmed } => {
+                reconciler.on_marks(era, was_confirmed);
                 bars.on_read(era, digests, inventory);
             }
             Event::Barred(outcome) => bars.on_written(outcome, reconciler, turn),

@@ -150,7 +150,12 @@ pub enum Event {
     Index(IndexContents),
 
     /// The withdrawn digests that the directory has in this era.
-    Bars(Option<Era>, Vec<Digest>),
+    Bars {
+        era: Option<Era>,
+        digests: Vec<Digest>,
+        /// The lab is known to have been confirmed before they were read.
+        was_confirmed: bool,
+    },
     /// Those that the records of a read carry, as far as the node's keys open them.
     Contexts {
         all: Vec<VersionedContext>,

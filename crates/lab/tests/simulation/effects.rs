@@ -47,7 +47,10 @@ impl World {
                 },
                 move |world, read| {
                     if let (true, Ok((page, bars, losses))) = (reads_marks, &read) {
-                        world.send(id, Event::Bars(Some(page.era), bars.clone()));
+                        // A replica of 0.4 does not say.
+                        let was_confirmed = page.is_confirmed && id.is_multiple_of(2);
+                        let (era, digests) = (Some(page.era), bars.clone());
+                        world.send(id, Event::Bars { era, digests, was_confirmed });
                         world.send(id, Event::Losses(losses.iter().copied().collect()));
                     }
                     if let Ok((page, ..)) = &read {

@@ -172,8 +172,8 @@ impl DirectoryReconciler {
     }
 
     /// The directory's marks have come, from this era if it keeps any.
-    pub fn on_marks(&mut self, era: Option<Era>) {
-        self.marks.on_marks(era);
+    pub fn on_marks(&mut self, era: Option<Era>, was_confirmed: bool) {
+        self.marks.on_marks(era, was_confirmed);
     }
 
     /// A new era may have begun.
