@@ -11,7 +11,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
-| P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
 | N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
@@ -152,6 +151,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P34 | [A lab whose disk refuses every write passes for well](P34-status-calls-a-lab-with-a-dead-disk-well.md) |
 | P33 | [A lab waits for a revoked node after a power cut, and `status` says to wait](P33-advice-for-a-dead-node-costs-the-lab.md) |
 | O8 | [`lab doctor` is blind once the replicas have moved](O8-doctor-loses-the-moved-replicas.md) |
+| P4, P10 | [A restore by the guide gets stuck](P4-restore-by-the-guide-gets-stuck.md) |
 | P42 | [`lab doctor` calls an unreadable file lost](P42-unreadable-backup-is-called-lost.md) |
 | O9 | [`admin found` keeps a wrong certificate, and advises revoking the only key](O9-found-keeps-an-overwritten-key.md) |
 | P41 | [After a change of host, `admin found` does not say to revoke the old key](P41-found-is-silent-about-a-replaced-replica.md) |

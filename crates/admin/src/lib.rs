@@ -16,6 +16,7 @@ mod intake;
 mod invitation;
 mod join;
 mod lab_ids;
+mod lost_keys;
 mod mesh_metrics;
 mod moved_replicas;
 mod overview;

@@ -82,7 +82,8 @@ fn write_nodes(
 ) -> anyhow::Result<Vec<FoundedNode>> {
     let (authority, revoked) = (folder.authority()?, folder.known_revoked()?);
     let certified = folder.issued_with_hosts()?;
-    let replaced = Vec::from_iter(certified.iter().flat_map(|it| it.replaces.clone()));
+    let mut replaced = folder.lost_keys()?;
+    replaced.extend(certified.iter().flat_map(|it| it.replaces.clone()));
     let write = |node: &layout::Node| {
         let (machine, name) = (node.machine.clone(), node.name.clone());
         let role = match node.job {
@@ -145,8 +146,8 @@ fn leftovers(nodes: &[FoundedNode], out: &Path) -> anyhow::Result<Vec<String>> {
     for FoundedNode { name, former_keys, .. } in nodes {
         all.extend(former_keys.iter().map(|serial| {
             format!(
-                "{name} still has a key for another host; once it runs with its new key, run \
-                 `spectramesh admin revoke-certificate {serial}`"
+                "{name} still has a key for another host, or one that is lost; once it runs with its \
+                 new key, run `spectramesh admin revoke-certificate {serial}`"
             )
         }));
     }

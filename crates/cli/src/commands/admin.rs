@@ -277,7 +277,15 @@ async fn carry_out(
         Task::AddResearchers(newcomers) => newcomers.replace,
         _ => false,
     };
-    let era_of_removal = if removes { Some(folder()?.era().await?) } else { None };
+    let era_of_removal = if removes { Some(folder()?.era().await) } else { None };
+    let era_of_removal = match (era_of_removal.transpose(), &task) {
+        (Err(error), Task::RevokeCertificate { node })
+            if let Some(advice) = folder()?.give_up_keys_of_replica(node)? =>
+        {
+            return Err(error.context(advice));
+        }
+        (era, _) => era?,
+    };
     match task {
         Task::Found(found) => *subjects = found.run(path).await?,
         Task::Init { directory, registrar } => {
