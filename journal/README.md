@@ -12,6 +12,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [score.md](score.md) | One score, to the last digit on every machine |
 | [routing-and-ceilings.md](routing-and-ceilings.md) | Who routes, pins, and what a summary may say |
 | [names-and-all-clears.md](names-and-all-clears.md) | A name is given once, a looser policy names its version, and commands say who has not heard |
+| [unidentified-spectra.md](unidentified-spectra.md) | Sightings, the index that stays on the disk and its roofline, traces, and archives |
 | [file-formats.md](file-formats.md) | Our own readers, and the files that real tools write |
 | [corrected-readers.md](corrected-readers.md) | How a reader can be corrected without changing, doubling or reviving a deposit |
 | [fifth-revision.md](fifth-revision.md) | Giving a library's entries their peptides' m/z, reading Parquet, and still restoring what 0.4.0 read |

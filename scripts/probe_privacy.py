@@ -14,6 +14,9 @@ attacked. It works only while the entry stays among the hits, which `as_of` and 
 
 Sightings have a score of two digits, and none below 0.5. So that attack starts from the spectrum that
 the peptide predicts, and fits the weights of the likeliest places to all its scores.
+
+With --unidentified the libraries are deposited without their peptides, and only sightings reach them.
+The attacker then has to guess the peptide, and is also tried with shuffled ones.
 """
 import argparse
 import collections
@@ -42,8 +45,8 @@ MASSES = {
 Entry = collections.namedtuple("Entry", "deposit index peptide precursor charge mz weights")
 
 
-def post(url, token, body):
-    request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"})
+def post(url, token, body, method="POST"):
+    request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
     with urllib.request.urlopen(request) as response:
         return json.load(response)
 
@@ -348,6 +351,19 @@ def guess_peptides(ask, targets: list[Entry], prior, random: np.random.Generator
     return shares
 
 
+def guess_blindly(ask, targets: list[Entry], prior, random: np.random.Generator, tries: int) -> float:
+    """The share of the entries that any of so many shuffled peptides sights. The attacker knows the residues, which is more than the precursor."""
+    is_sighted = np.zeros(len(targets), bool)
+    for _ in range(tries):
+        guesses = []
+        for entry in targets:
+            *residues, last = re.findall(r"[A-Z](?:\[[^]]*\])?", entry.peptide)
+            guesses.append(SightingsAttack(entry._replace(peptide="".join([*random.permutation(residues), last])), prior, random).spectrum())
+        found = ask(guesses, {"min_score": SightingsAttack.LOWEST_SCORE})
+        is_sighted |= [any(row["best"] == {"deposit": entry.deposit, "index": entry.index} for row in rows) for entry, rows in zip(targets, found)]
+    return float(is_sighted.mean())
+
+
 def rebuild(search, attacks, options_for, most_queries):
     """Returns each attack's cosine after each number of queries, from none."""
     cosines = [[0.0] * len(attacks)]
@@ -382,11 +398,16 @@ def main():
     parser.add_argument("--queries", type=int, default=300, help="the most queries for one entry")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", help="one of the ways, as it is printed")
+    parser.add_argument("--unidentified", action="store_true", help="deposit the libraries without their peptides")
     arguments = parser.parse_args()
     mesh, random = json.loads((arguments.mesh / "mesh.json").read_text()), np.random.default_rng(arguments.seed)
     lab, entries = mesh["labs"][0], []
+    if arguments.unidentified:
+        arguments.only = "sightings"
+        post(f"{lab['deposit_url']}/v1/policy", lab["token"], b'{"sightings": "everyone"}', "PATCH")
     for path in arguments.libraries:
-        receipt = post(f"{lab['deposit_url']}/v1/deposits?skip_invalid=true", lab["token"], path.read_bytes())
+        body = re.sub(rb"(?m)^SEQ=.*\n", b"", gzip.decompress(path.read_bytes())) if arguments.unidentified else path.read_bytes()
+        receipt = post(f"{lab['deposit_url']}/v1/deposits?skip_invalid=true" + "&unidentified=keep" * arguments.unidentified, lab["token"], body)
         entries += read_library(path, receipt["deposit"])
     time.sleep(10)
 
@@ -426,6 +447,11 @@ def main():
         print(json.dumps({"options": way, **summarise(cosines), "median_cosine": np.median(cosines[:, -1])}), flush=True)
         if attack is SightingsAttack:
             print(json.dumps({"sighted by a guess": guess_peptides(sightings, targets, prior, random)}), flush=True)
+    if arguments.unidentified:
+        hits = search([SightingsAttack(entry, prior, random).spectrum() for entry in targets], {})
+        own = {entry.deposit for entry in entries}
+        shown = sum(hit["lab"] == name and hit["deposit"] in own for row in hits for hit in row)
+        print(json.dumps({"hits of a search": shown, "sighted by any of 30 shuffled peptides": guess_blindly(sightings, targets, prior, random, 30)}))
 
 
 if __name__ == "__main__":

@@ -123,6 +123,7 @@ def run(options):
         mesh.arrange(options.tls)
         mesh.layout["has_contexts"], mesh.layout["has_runs"] = options.records or not options.upgrade, options.records or not options.short
         mesh.layout["has_sightings"] = not options.upgrade
+        mesh.layout["has_unidentified"] = data.has_unidentified = not (options.upgrade or options.mixed or "--guarded" in flags)
         mesh.layout["has_steady_size"], mesh.layout["has_last_release"] = not options.short, bool(options.upgrade_from)
         mesh.layout["is_upgraded"] = bool(options.upgrade)
         mesh.layout["has_made_up_level"] = bool(options.upgrade) and not options.upgrade_from

@@ -31,7 +31,7 @@ class Curator:
 
     def send(self, lab, node, name, why, timeout=60, **options):
         body = data.deposit_bytes(name)
-        query = urlencode({"name": name, **options, **(context_of(name) if self.layout["has_contexts"] else {})})
+        query = urlencode({"name": name, **options, **({"unidentified": "keep"} if len(data.unidentified(name)) else {}), **(context_of(name) if self.layout["has_contexts"] else {})})
         outcome = self.at(lab, node, "POST", f"/v1/deposits?{query}" + "&skip_invalid=true" * (data.flaw(name) == "skip"), body, timeout=timeout)
         if isinstance(outcome["body"], dict):
             outcome["body"].pop("warnings", None)

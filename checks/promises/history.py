@@ -3,7 +3,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from . import cores
+from . import cores, data
 from .contexts import Contexts
 from .oracle import Oracle
 from .replacement_rules import Replacements
@@ -34,6 +34,7 @@ class History:
         for path in sorted(folder.glob("log-*")):
             for event in events(path):
                 self.events[event["event"]].append(event)
+        data.has_unidentified = self.of("mesh")[0]["layout"].get("has_unidentified", False)
         self.index()
         self.oracle = Oracle(self.names)
         self.dates = {}  # What the first sighting of each deposit said.

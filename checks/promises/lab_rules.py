@@ -27,7 +27,7 @@ def receipts(h):
     first = {}
     for each in h.receipts:
         lab, name, at = each["lab"], each["name"], each["got"]
-        if (each["body"]["lab"], each["body"]["spectra"]) != (lab, data.spectra(name)):
+        if (each["body"]["lab"], each["body"]["spectra"], each["body"].get("unidentified", 0)) != (lab, data.spectra(name), len(data.unidentified(name))):
             yield "SAV-6", "a receipt has the wrong count", at, f"{name}: {each['body']}"
         if first.setdefault(name, at) < each["began"] and each["status"] == 201 and len(h.labs[lab]) > 1:
             yield "SAV-5", "201 for a file that had a receipt", at, f"{name} at {each['node']}"

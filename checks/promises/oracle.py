@@ -54,16 +54,17 @@ class Oracle:
         self.number_of = np.array([number for _, number in self.deposits])
         pool, markers = data.pool(), [data.marker(names[deposit]) for deposit in self.deposits]
         padded = lambda column: np.array([marker[column] + [0] * (data.PEAKS - 6) for marker in markers])
-        self.key = np.concatenate([pool.key, [marker[0] for marker in markers]])
-        self.charge = np.concatenate([pool.charge, [2] * len(markers)])
-        self.peptide = [data.peptide(number) for number in pool.peptide.tolist()] + [marker[1] for marker in markers]
-        self.positions, self.weights = prepare(self.key, np.vstack([pool.mz, padded(2)]), np.vstack([pool.height, padded(3)]))
+        unnamed, self.first_unnamed = np.arange(data.UNNAMED_POOL), data.POOL + len(markers)
+        self.key = np.concatenate([pool.key, [marker[0] for marker in markers], pool.key[unnamed]])
+        self.charge = np.concatenate([pool.charge, [2] * len(markers), pool.charge[unnamed] * (unnamed % 4 > 0)])
+        self.peptide = [data.peptide(number) for number in pool.peptide.tolist()] + [marker[1] for marker in markers] + [None] * len(unnamed)
+        self.positions, self.weights = prepare(self.key, np.vstack([pool.mz, padded(2), pool.mz[unnamed]]), np.vstack([pool.height, padded(3), pool.height[unnamed]]))
         self.by_key = np.argsort(self.key)
         self.sorted_keys = self.key[self.by_key]
         self.rows_of = defaultdict(list)
         for row, peptide in enumerate(self.peptide):
             self.rows_of[peptide].append(row)
-        files = [np.concatenate([[data.POOL + place], data.entries(names[deposit])]) for place, deposit in enumerate(self.deposits)]
+        files = [np.concatenate([[data.POOL + place], data.entries(names[deposit]), self.first_unnamed + data.unidentified(names[deposit])]) for place, deposit in enumerate(self.deposits)]
         row, index = np.concatenate(files), np.concatenate([np.arange(len(file)) for file in files])
         place = np.repeat(np.arange(len(files)), [len(file) for file in files])
         order = np.argsort(row, kind="stable")[(row < 0).sum():]
@@ -85,8 +86,10 @@ class Oracle:
         steps = options.get("isotope_errors", [0])
         span = width + 100335 * max(map(abs, steps))
         rows = self.by_key[np.searchsorted(self.sorted_keys, key - span):np.searchsorted(self.sorted_keys, key + span, "right")]
-        fits = np.any([np.abs(key - rounded(step * 100335 / self.charge[rows]) - self.key[rows]) <= width for step in steps], axis=0)
-        rows = rows[fits & ((self.charge[rows] == charge) | (charge == 0))]
+        rows = rows if "min_matched_peaks" in options else rows[rows < self.first_unnamed]
+        z = np.where(self.charge[rows] > 0, self.charge[rows], charge)
+        fits = np.any([(np.abs(key - rounded(step * 100335 / np.maximum(z, 1)) - self.key[rows]) <= width) & ((z > 0) | (step == 0)) for step in steps], axis=0)
+        rows = rows[fits & ((z == charge) | (charge == 0))]
         position, weight = prepare(np.array([key]), np.array([mzs]), np.array([heights]))
         millionths, matched = score(position[0], weight[0], options, self.positions[rows], self.weights[rows])
         hit = millionths >= max(1, rounded(np.float64(options.get("min_score", 0) * 1e6)))

@@ -43,6 +43,7 @@ def check_file(path):
             for row in (row for result in ask["body"].get("results", ()) for row in result.get("sightings", ())):
                 tally["sightings checked"] += 1
                 tally["sightings with a date"] += row["first_deposited"] is not None
+                tally["sightings of unidentified spectra"] += row["peptide"] is None
             tally["complete answers"] += ask["body"]["status"] == "complete"
             tally["filtered answers"] += "where" in ask["scope"]
             tally["contexts shown"] += sum(map(len, ask["body"].get("deposits", {}).values()))
@@ -66,6 +67,7 @@ def gaps(h, tally):
     yield from (f"the record has no {kind}" for kind in ("episode", "withdrawal", "policy", "revocation") if not h.of(kind))
     yield from (f"the record has no {what}" for what in ("spectra checked", "look-ups checked", "complete answers", "answers at rest") if not tally[what])
     yield from ["the record has no sightings with a date"] * (h.layout.get("has_sightings", False) and not tally["sightings with a date"])
+    yield from ["the record has no sightings of unidentified spectra"] * (h.layout.get("has_unidentified", False) and not tally["sightings of unidentified spectra"])
     if h.contexts:
         yield from (f"the record has no {what}" for what in ("filtered answers", "contexts shown", "sequences checked") if not tally[what])
         yield from ["no correction was confirmed"] * all(each["status"] != 200 for each in h.of("correction"))

@@ -7,6 +7,7 @@
 // The invariants that `formats` shares with its own tests know it by this name.
 extern crate formats as spectramesh_formats;
 
+mod disk_index;
 mod index_files;
 mod lab_files;
 mod saved_results;
@@ -60,6 +61,7 @@ pub const TARGETS: &[Target] = &[
     target("lab_messages", lab::fuzzing::lab_messages, Vec::new),
     target("directory_files", lab_files::directory, directory::fuzzing::file_seeds),
     target("deposit_file", library::fuzzing::deposit_file, lab_files::deposit_seeds),
+    target("disk_index", disk_index::check, disk_index::seeds),
     target("index_files", index_files::check, index_files::seeds),
     target("sheet_search", sheet_search::check, sheet_search::seeds),
     target("lab_files", lab_files::accounts, lab_files::account_seeds),

@@ -17,6 +17,9 @@ pub struct DepositReceipt {
     pub digest: String,
     /// How many spectra it holds.
     pub spectra: u64,
+    /// How many of those are unidentified, because of `unidentified=keep`.
+    #[serde(default)]
+    pub unidentified: u64,
     /// How many entries were left out for being marked as decoys.
     #[serde(default)]
     pub decoys: u64,
@@ -118,6 +121,9 @@ pub const SEEN: &str = "spectramesh-seen";
 pub const UPLOAD: &str = "spectramesh-upload";
 /// The header that has the BLAKE3 hash of the run or library that was converted into the upload.
 pub const CONVERTED_FROM: &str = "spectramesh-converted-from";
+/// The header that has the BLAKE3 hash of a converted upload without its entries' traces. The lab
+/// takes it for that of the bytes, so that it knows a conversion whichever release has made it.
+pub const UNTRACED: &str = "spectramesh-untraced";
 /// The header by which a replacement names a value that it does not inherit, as in `origin=synthetic`.
 pub const NOT_INHERITED: &str = "spectramesh-not-inherited";
 /// The most spectrum hashes that may come before an upload.
@@ -195,6 +201,9 @@ pub struct DepositList {
     /// The lab refuses the scans of its withdrawn deposits. One of 0.4.0 does not.
     #[serde(default)]
     pub knows_withdrawn_scans: bool,
+    /// Why the lab would now refuse `unidentified=keep`, and the step to take. Null if it would not.
+    #[serde(default = "DepositList::too_old_for_unidentified")]
+    pub refuses_unidentified: Option<String>,
     /// It changes whenever the directory restarts, and so may have been restored from a backup.
     #[serde(default)]
     pub era: String,
@@ -207,6 +216,14 @@ pub struct DepositList {
     pub first_in_doubt: Option<u32>,
 }
 
+impl DepositList {
+    /// What stands for `refuses_unidentified` at a node of 0.4.0.
+    pub fn too_old_for_unidentified() -> Option<String> {
+        let reason = "this node of the lab runs release 0.4; upgrade all its nodes first";
+        Some(format!("the lab takes no unidentified spectra yet, since {reason}"))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositRecord {
     pub deposit: u32,
@@ -214,6 +231,12 @@ pub struct DepositRecord {
     /// lost both the file and the key to its name.
     pub name: String,
     pub spectra: u64,
+    /// How many of those are unidentified. Null while the deposit is not in this node's index.
+    #[serde(default)]
+    pub unidentified: Option<u64>,
+    /// The month of the deposit, as in 2026-11. One from below level 17 has none.
+    #[serde(default)]
+    pub deposited: Option<String>,
     /// The digest that the directory recorded, in hexadecimal.
     pub digest: String,
     /// A retired deposit keeps its number and is no longer searched.

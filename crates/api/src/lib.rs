@@ -7,6 +7,7 @@ mod budget;
 mod contexts;
 mod deposit;
 mod digest;
+mod entry;
 mod filter_marks;
 mod identification;
 mod lookup;
@@ -35,10 +36,11 @@ pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
     DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MAX_MARKS, NOT_INHERITED,
-    PresentContext, Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UPLOAD,
-    Withdrawal,
+    PresentContext, Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UNTRACED,
+    UPLOAD, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
+pub use entry::EntryRecord;
 pub use filter_marks::{FilterMark, FilterMarks};
 pub use identification::{
     Assessment, DEFAULT_FDR, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, PeptideMatch, QValues,

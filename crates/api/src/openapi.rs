@@ -22,7 +22,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, budget, deposit, list_deposits, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, budget, deposit, list_deposits, entry, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -169,6 +169,7 @@ fn budget() {}
     params(
         ("name" = String, Query, description = "The file's name."),
         ("skip_invalid" = Option<bool>, Query, description = "Leave faulty entries out instead of refusing the file."),
+        ("unidentified" = Option<String>, Query, description = "With `keep`, each spectrum that has no accepted match is saved too, for sightings alone. The file may then be mzML or mzXML."),
         ("replace" = Option<String>, Query, description = "If the file is now read otherwise, withdraw its deposit and make a new one. `known`, or that deposit's number."),
         ("sources" = Option<String>, Query, description = "For a file that was converted from others: 64 hexadecimal digits that name those. The lab knows the deposit by them."),
         ("revision" = Option<u16>, Query, description = "With sources: the revision of the readers that converted them."),
@@ -182,6 +183,7 @@ fn budget() {}
         ("SpectraMesh-Seen" = Option<String>, Header, description = "With replace: a tag from /v1/removals. If the lab's has changed since, no withdrawn deposit is brought back."),
         ("SpectraMesh-Upload" = Option<String>, Header, description = "A random name, by which /v1/uploads tells how much of this upload has come."),
         ("SpectraMesh-Converted-From" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the run's or library's own file, in hexadecimal. The lab records it from level 16 on. Once a deposit of that file is withdrawn, another reading of it needs replace with that number."),
+        ("SpectraMesh-Untraced" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the file without its SPECTRAMESH_TRACE lines, in hexadecimal. It stands for the file's own."),
         ("SpectraMesh-Not-Inherited" = Option<String>, Header, description = "With replace: a value of the old context that the replacement does not inherit, as in origin=synthetic. It may be given several times."),
         ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),
         ("tissue" = Option<String>, Query, description = "Such as plasma."),
@@ -359,6 +361,19 @@ fn seen_names() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn policy() {}
+
+/// Find the run and the scan of a hit or a sighting.
+#[utoipa::path(get, path = "/v1/deposits/{number}/entries/{index}", tag = "lab",
+    params(("number" = u32, Path, description = "The deposit."), ("index" = u32, Path, description = "The entry's index in it.")),
+    responses(
+        (status = 200, description = "What the lab knows of the entry.", body = crate::EntryRecord),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 404, description = "There is no such deposit or entry.", body = Problem, content_type = "application/problem+json"),
+        (status = 410, description = "The deposit was withdrawn or replaced.", body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "This node cannot read the deposit now.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn entry() {}
 
 /// Get what an upload gives as `SpectraMesh-Seen`.
 #[utoipa::path(get, path = "/v1/removals", tag = "lab", responses(

@@ -44,6 +44,10 @@ pub struct Upload<'a> {
     pub name: &'a str,
     /// Leave faulty entries out instead of refusing the file.
     pub skip_invalid: bool,
+    /// Also save the spectra that have no accepted match.
+    pub keeps_unidentified: bool,
+    /// See [`api::UNTRACED`].
+    pub untraced: Option<&'a str>,
     /// If the file was converted from others: the digest of those, in hexadecimal.
     pub sources: Option<&'a str>,
     /// That of the readers which converted it.
@@ -72,6 +76,7 @@ impl Upload<'_> {
         let all = [
             ("name", Some(self.name.to_owned())),
             ("skip_invalid", self.skip_invalid.then(|| true.to_string())),
+            ("unidentified", self.keeps_unidentified.then(|| "keep".to_owned())),
             ("sources", self.sources.map(str::to_owned)),
             ("revision", self.sources.map(|_| self.revision.0.to_string())),
             ("marks", (!self.marks.is_empty()).then(|| self.marks.len().to_string())),
@@ -101,7 +106,17 @@ impl Lab {
     /// Returns once the deposit is saved. After an error it may still appear, whole; depositing
     /// the same file again settles that.
     pub async fn deposit(&self, upload: Upload<'_>) -> Result<DepositReceipt, Error> {
-        self.failover.call(|attempt| self.send(upload, attempt)).await
+        let mut outcome = self.failover.call(|attempt| self.send(upload, attempt)).await;
+        if let Err(Error::Rejected(problem)) = &mut outcome
+            && problem.detail.contains("unknown field `unidentified`")
+        {
+            problem.detail = DepositList::too_old_for_unidentified().unwrap_or_default();
+        }
+        outcome
+    }
+
+    pub async fn entry(&self, deposit: u32, index: u32) -> Result<api::EntryRecord, Error> {
+        self.get(&format!("/v1/deposits/{deposit}/entries/{index}")).await
     }
 
     /// What the node that answers knows, which is old if it is cut off.
@@ -299,6 +314,7 @@ impl Lab {
         let given = [
             (api::SEEN, upload.seen),
             (api::CONVERTED_FROM, upload.converted_from),
+            (api::UNTRACED, upload.untraced),
             (api::NOT_INHERITED, upload.not_inherited),
         ];
         let post = (given.into_iter().filter_map(|(name, value)| Some((name, value?))))

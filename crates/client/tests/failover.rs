@@ -239,6 +239,8 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
     let lab = Lab::new(credentials(&[GONE, &refusing.url, &working.url])).unwrap();
     let (file, answer) = (file.as_file(), &Default::default());
     let upload = Upload {
+        keeps_unidentified: false,
+        untraced: None,
         file,
         name: "run 7.mgf",
         skip_invalid: false,

@@ -1,6 +1,8 @@
 //! How a spectrum was measured, as far as its file says.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+
+use spectra::Spectrum;
 
 /// `None` always means that the file does not tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -42,6 +44,33 @@ impl WindowCycle {
         }
         (self.spectra, self.repeats) = (self.spectra + 1, self.repeats + u64::from(is_repeat));
         is_repeat && 2 * self.repeats > self.spectra
+    }
+}
+
+/// Notices DIA in a format that has no isolation windows: no spectrum has a charge, and the same
+/// precursors come in the same order again and again.
+#[derive(Default)]
+pub(crate) struct PrecursorCycle {
+    successors: HashMap<u64, u64>,
+    last: u64,
+    /// The spectra since the order last changed.
+    in_order: usize,
+}
+
+impl PrecursorCycle {
+    const WINDOWS: std::ops::RangeInclusive<usize> = 4..=1000;
+    const LEAST_CYCLES: usize = 20;
+
+    pub fn is_cycling(&mut self, spectrum: &Spectrum) -> bool {
+        if spectrum.charge.is_some() || self.successors.len() > *Self::WINDOWS.end() {
+            *self = PrecursorCycle::default();
+            return false;
+        }
+        let next = spectrum.precursor_mz.to_bits();
+        let is_as_before = self.successors.insert(self.last, next) == Some(next);
+        (self.last, self.in_order) = (next, if is_as_before { self.in_order + 1 } else { 0 });
+        Self::WINDOWS.contains(&self.successors.len())
+            && self.in_order >= Self::LEAST_CYCLES * self.successors.len()
     }
 }
 

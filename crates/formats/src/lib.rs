@@ -58,6 +58,7 @@ mod text;
 mod transcoding;
 mod transitions;
 mod unfinished_database;
+mod unidentified;
 mod xml;
 
 pub use acquisition::{Acquisition, DIA_ADVICE};
@@ -82,3 +83,4 @@ pub use readers::Readers;
 pub use record::{DEFAULT_MAX_Q, LibraryItem, NamedSpectrum, PeptideRules};
 pub use remarks::Remarks;
 pub use sdrf::{ListedContext, Sdrf};
+pub use unidentified::run_name;

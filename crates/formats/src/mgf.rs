@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use spectra::{Entry, Spectrum};
+use spectra::{Entry, Spectrum, Trace};
 
 use crate::acquisition::measure;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with};
@@ -17,6 +17,8 @@ use crate::text::{excerpt, leading_integer};
 
 const BEGIN: &str = "BEGIN IONS";
 const END: &str = "END IONS";
+/// Our own field, with a scan, a retention time and an id, any of which may be empty.
+const TRACE: &str = "SPECTRAMESH_TRACE";
 
 /// Writes a library entry so that reading gives back every double. The index is not written.
 pub fn write_entry(out: &mut impl Write, entry: &Entry) -> io::Result<()> {
@@ -26,6 +28,35 @@ pub fn write_entry(out: &mut impl Write, entry: &Entry) -> io::Result<()> {
         write_text(out, "USI", usi)?;
     }
     write_spectrum(out, &entry.spectrum)
+}
+
+/// Likewise for a spectrum that has no peptide.
+pub fn write_unidentified(out: &mut impl Write, spectrum: &Spectrum) -> io::Result<()> {
+    writeln!(out, "{BEGIN}")?;
+    write_spectrum(out, spectrum)
+}
+
+/// Copies an `entry` that was written here, with one more line for its trace. Unlike a title, that
+/// changes nothing else about the entry, in any release.
+pub fn write_with_trace(out: &mut impl Write, entry: &[u8], trace: &Trace) -> io::Result<()> {
+    let (begin, rest) = entry.split_at(BEGIN.len() + 1);
+    out.write_all(begin)?;
+    if *trace != Trace::default() {
+        let scan = trace.scan.map(|it| it.to_string()).unwrap_or_default();
+        let time = trace.retention_time_s.map(|it| it.to_string()).unwrap_or_default();
+        let id = trace.id.as_deref().unwrap_or_default().replace(char::is_control, " ");
+        write_text(out, TRACE, &format!("{scan};{time};{id}"))?;
+    }
+    out.write_all(rest)
+}
+
+fn trace_in(value: &str) -> Trace {
+    let mut parts = value.splitn(3, ';');
+    Trace {
+        scan: parts.next().and_then(leading_integer),
+        retention_time_s: parts.next().and_then(measure),
+        id: parts.next().filter(|id| (1..=Trace::MAX_ID_BYTES).contains(&id.len())).map(Into::into),
+    }
 }
 
 /// Writes an entry that a lab leaves out, so that those after it keep their indexes.
@@ -220,6 +251,8 @@ impl Header {
             record.acquisition.retention_time_s = first_time(value).map(|minutes| minutes * 60.0);
         } else if is(key, "USI") {
             record.usi = Some(fields::string(value));
+        } else if is(key, TRACE) {
+            record.stated_trace = Some(trace_in(&fields::string(value)));
         } else if is(key, "USER03") {
             self.pride_modifications = fields::string(value);
             record.is_read_anew |= self.pride_modifications.contains("MS:1001524");

@@ -5,7 +5,7 @@ use crate::lines::{Line, Lines};
 use crate::problem::{Fault, MAX_PEAKS};
 use crate::text::excerpt;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct PeakList {
     pub mz: Vec<f64>,
     pub intensity: Vec<f64>,

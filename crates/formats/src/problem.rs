@@ -215,6 +215,12 @@ pub(crate) enum Fault {
     Xml(String),
     #[error("{0}, which is over the limit, so the rest is not read")]
     Excess(String),
+    #[error(
+        "this is a DIA run: its spectra have wide or fixed isolation windows, so their precursors \
+         are not peptides', and no query would find them. Deconvolute it first, for example with \
+         DIA-Umpire, and deposit the result"
+    )]
+    DiaRun,
     #[error("reading failed: {0}")]
     Io(String),
     #[error("{0}")]
@@ -230,6 +236,7 @@ impl Fault {
                 | Self::OtherColumns
                 | Self::Xml(_)
                 | Self::Excess(_)
+                | Self::DiaRun
                 | Self::Io(_)
                 | Self::Disk(_)
         )

@@ -4,9 +4,9 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use spectra::Revision;
+use spectra::{Revision, Trace};
 
-use crate::acquisition::WindowCycle;
+use crate::acquisition::{PrecursorCycle, WindowCycle};
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::readers::Readers;
@@ -121,6 +121,11 @@ impl<'a> LibraryReader<'a> {
         &self.records.remarks
     }
 
+    /// Gives the trace of the last item, once.
+    pub fn take_trace(&mut self) -> Trace {
+        std::mem::take(&mut self.records.last_trace)
+    }
+
     /// For after the last item. If this revision or a later one found as many entries in the file,
     /// then it found the very same. Deposits that have a digest of their entries need no such proof,
     /// so only the earlier [`Readers`] give one.
@@ -149,7 +154,7 @@ impl Iterator for LibraryReader<'_> {
             });
             let is_verbatim = self.records.format == Format::Mgf
                 && record.as_ref().is_ok_and(|record| record.is_verbatim);
-            let item = record.and_then(|record| self.records.library_item(record)).transpose();
+            let item = record.and_then(|record| self.records.deposit_item(record)).transpose();
             let Some(item) = item else { continue };
             let since = match &item {
                 _ if is_read_anew => Revision::CURRENT,
@@ -175,6 +180,10 @@ pub(crate) struct Records<'a> {
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
     windows: WindowCycle,
+    pub precursors: PrecursorCycle,
+    /// Those of the last record that was to become a library's item.
+    pub last_trace: Trace,
+    pub last_position: u64,
 }
 
 impl<'a> Records<'a> {
@@ -225,6 +234,9 @@ impl<'a> Records<'a> {
             parser: Some(parser),
             next_index: 0,
             windows: WindowCycle::default(),
+            precursors: PrecursorCycle::default(),
+            last_trace: Trace::default(),
+            last_position: 0,
         })
     }
 
@@ -249,8 +261,33 @@ impl<'a> Records<'a> {
         Ok(query)
     }
 
+    /// The entries so far.
+    pub fn entries_read(&self) -> u32 {
+        self.next_index
+    }
+
+    pub fn note_place(&mut self, record: &Record) {
+        (self.last_trace, self.last_position) =
+            (record.trace(self.format), record.position_in_file());
+    }
+
+    /// Like [`Self::library_item`], but the rules may keep what has no accepted match.
+    fn deposit_item(&mut self, record: Record) -> Result<Option<LibraryItem>, Finding> {
+        if !self.rules.keeps_unidentified {
+            return self.library_item(record);
+        } else if record.peptide.is_none() {
+            return self.unidentified_item(record).map(Some);
+        }
+        let measured = record.as_measured();
+        match self.library_item(record)? {
+            None => measured.map(|record| self.unidentified_item(record)).transpose(),
+            item => Ok(item),
+        }
+    }
+
     /// Nothing for a sound entry that is left out all the same.
     pub fn library_item(&mut self, record: Record) -> Result<Option<LibraryItem>, Finding> {
+        self.note_place(&record);
         let Self { file, format, rules, max_q, remarks, .. } = self;
         let is_cut = !record.decoy && record.may_be_cut.is_none() && rules.readers > Readers::Of040;
         match record.q_value.clone().zip(*max_q).filter(|_| is_cut) {
@@ -278,6 +315,9 @@ impl Iterator for Records<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut outcome = self.parser.as_mut()?.next_record(self.next_index).transpose();
+        if let Some(objection) = self.objection_to_dia(outcome.is_none()) {
+            outcome = Some(Err(objection));
+        }
         match &mut outcome {
             Some(Ok(_)) if self.next_index == u32::MAX => {
                 let excess = Fault::Excess("there are over 4 billion entries".into());

@@ -1,6 +1,6 @@
 //! An entry as a file gives it, and what makes it fit for a query or a library.
 
-use spectra::{Entry, Spectrum};
+use spectra::{Entry, Spectrum, Trace};
 
 use crate::fields::{self, Charge, QValue};
 use crate::numbered_names::NumberedName;
@@ -37,6 +37,11 @@ pub struct NamedSpectrum {
 #[derive(Clone, Debug, PartialEq)]
 pub enum LibraryItem {
     Entry(Entry),
+    /// Only by the rule [`keeps_unidentified`](PeptideRules::keeps_unidentified).
+    Unidentified {
+        index: u32,
+        spectrum: Spectrum,
+    },
     /// Marked as a decoy: to be left out, and reported.
     Decoy {
         index: u32,
@@ -52,6 +57,8 @@ pub struct PeptideRules {
     pub is_massive_kb: bool,
     /// A library that is open keeps the readers that it was opened with.
     pub readers: Readers,
+    /// A spectrum that has no accepted match is an item too, and a DIA run is refused.
+    pub keeps_unidentified: bool,
     /// Takes a peptide whatever its precursor.
     #[cfg(feature = "any-mass")]
     pub any_mass: bool,
@@ -101,6 +108,8 @@ pub(crate) struct Record {
     /// `None` when the entry names no peptide. A fault here does not matter to a query.
     pub peptide: Option<Result<Peptide, Fault>>,
     pub usi: Option<String>,
+    /// That of the scan from which a command has converted it.
+    pub stated_trace: Option<Trace>,
     /// Of the match that the entry was made from.
     pub q_value: Option<QValue>,
     pub decoy: bool,
@@ -194,6 +203,12 @@ impl Record {
         NumberedName::parse(self.title.as_deref().filter(|_| self.stated_scan().is_none())?)
     }
 
+    /// The instrument's number for it, if the file gives one, or the title clearly does.
+    pub fn clear_scan(&self) -> Option<u64> {
+        let name = || self.numbered_name().filter(|name| name.is_clear(self.charge));
+        self.stated_scan().or_else(|| Some(name()?.scan))
+    }
+
     pub fn position_in_file(&self) -> u64 {
         self.position.unwrap_or(self.index.into())
     }
@@ -220,8 +235,7 @@ impl Record {
     pub fn into_query(mut self, format: Format) -> Result<NamedSpectrum, Finding> {
         let spectrum = self.take_spectrum(format)?;
         let (index, position) = (self.index, self.position_in_file());
-        let name = self.numbered_name().filter(|name| name.is_clear(self.charge));
-        let scan = self.stated_scan().or(name.map(|name| name.scan));
+        let scan = self.clear_scan();
         let has_native_ids = matches!(format, Format::MzMl | Format::MzXml);
         let native_id = self.title.as_ref().filter(|id| has_native_ids && !id.trim().is_empty());
         let native_id = native_id.cloned().unwrap_or_else(|| format!("index={position}"));
@@ -237,6 +251,24 @@ impl Record {
         })
     }
 
+    /// Nothing if it is surely a whole target.
+    pub fn as_decoy(&mut self) -> Result<Option<LibraryItem>, Finding> {
+        // A decoy too, since the entries that were to follow it are lost.
+        if let Some(fault) = self.may_be_cut.take() {
+            return Err(self.finding(fault));
+        }
+        if self.decoy {
+            return Ok(Some(LibraryItem::Decoy { index: self.index }));
+        }
+        if let Some(fault) = self.unclear_mark.take() {
+            return Err(self.finding(fault));
+        }
+        if self.may_be_decoy {
+            return Err(self.finding(Fault::MayBeDecoy));
+        }
+        Ok(None)
+    }
+
     /// Nothing if its ions show another form of its peptide.
     pub fn into_library_item(
         mut self,
@@ -246,18 +278,8 @@ impl Record {
         remarks: &mut Remarks,
     ) -> Result<Option<LibraryItem>, Finding> {
         let index = self.index;
-        // A decoy too, since the entries that were to follow it are lost.
-        if let Some(fault) = self.may_be_cut.take() {
-            return Err(self.finding(fault));
-        }
-        if self.decoy {
-            return Ok(Some(LibraryItem::Decoy { index }));
-        }
-        if let Some(fault) = self.unclear_mark.take() {
-            return Err(self.finding(fault));
-        }
-        if self.may_be_decoy {
-            return Err(self.finding(Fault::MayBeDecoy));
+        if let Some(decoy) = self.as_decoy()? {
+            return Ok(Some(decoy));
         }
         let mut spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));

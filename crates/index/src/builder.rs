@@ -20,6 +20,7 @@ pub struct SegmentBuilder {
 pub struct Staged {
     pub(crate) unlisted: Unlisted,
     pub(crate) reading: ReadingId,
+    pub(crate) unidentified: u32,
     spectra: u64,
     bins: Bins,
 }
@@ -45,6 +46,7 @@ impl SegmentBuilder {
         let spectra = sorted.spectra();
         Ok(Staged {
             reading: ReadingId::default(),
+            unidentified: 0,
             unlisted: self.writer.write_layer(
                 sorted,
                 |_| true,
@@ -72,6 +74,11 @@ impl Staged {
     /// The index keeps that with the deposit.
     pub fn of_reading(self, reading: ReadingId) -> Staged {
         Staged { reading, ..self }
+    }
+
+    /// Notes that the deposit has so many more spectra, which belong in the [`DiskIndex`](crate::DiskIndex).
+    pub fn with_unidentified(self, unidentified: u64) -> Staged {
+        Staged { unidentified: unidentified as u32, ..self }
     }
 
     pub fn bins(&self) -> &Bins {

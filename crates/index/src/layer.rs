@@ -15,12 +15,18 @@ use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::{Error, Result, checksum};
 
-const MAGIC: &[u8] = b"SpectraMesh layer 3\n";
-/// Its deposits end before their `reading`.
-const MAGIC_OF_030: &[u8] = b"SpectraMesh layer 2\n";
+const MAGIC: &[u8] = b"SpectraMesh layer 4\n";
+/// With the bytes that each of its deposits has. Those of 0.4.0 and of 0.3.0 lack the last fields.
+const FORMATS: [(&[u8], usize); 3] = [
+    (MAGIC, size_of::<HeldDeposit>()),
+    (b"SpectraMesh layer 3\n", std::mem::offset_of!(HeldDeposit, unidentified)),
+    (b"SpectraMesh layer 2\n", std::mem::offset_of!(HeldDeposit, reading)),
+];
 
 /// Tells apart two deposits that have one digest and other entries. Zeros stand for an unknown one.
 pub type ReadingId = [u8; 16];
+/// A deposit's digest, and that of its entries.
+pub type DepositKey = ([u8; 32], ReadingId);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -29,6 +35,8 @@ pub(crate) struct HeldDeposit {
     pub spectra: u32,
     pub digest: [u8; 32],
     pub reading: ReadingId,
+    /// So many more spectra belong in the [`DiskIndex`](crate::DiskIndex).
+    pub unidentified: u32,
 }
 
 /// What a layer's own file says. It is written once.
@@ -41,13 +49,15 @@ pub(crate) struct Header {
     /// In order of number.
     pub deposits: Vec<HeldDeposit>,
     pub spectra: u64,
+    pub unidentified: u64,
 }
 
 impl Header {
     pub fn new(id: u64, stamp: Stamp, inputs: Vec<u64>, mut deposits: Vec<HeldDeposit>) -> Header {
         deposits.sort_unstable_by_key(|deposit| deposit.number);
         let spectra = deposits.iter().map(|deposit| u64::from(deposit.spectra)).sum();
-        Header { id, stamp, inputs, deposits, spectra }
+        let unidentified = deposits.iter().map(|deposit| u64::from(deposit.unidentified)).sum();
+        Header { id, stamp, inputs, deposits, spectra, unidentified }
     }
 
     pub fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
@@ -71,10 +81,9 @@ impl Header {
 
     pub fn decode(file: &[u8]) -> Result<Header> {
         let parse = |bytes: &[u8]| {
-            let (rest, deposit_bytes) = match bytes.strip_prefix(MAGIC_OF_030) {
-                Some(rest) => (rest, std::mem::offset_of!(HeldDeposit, reading)),
-                None => (bytes.strip_prefix(MAGIC)?, size_of::<HeldDeposit>()),
-            };
+            let (rest, deposit_bytes) = FORMATS
+                .iter()
+                .find_map(|&(magic, size)| Some((bytes.strip_prefix(magic)?, size)))?;
             let (stamp, rest) = rest.split_at_checked(size_of::<Stamp>())?;
             let (counts, rest) = rest.split_first_chunk::<16>()?;
             let [id, inputs]: [u64; 2] = pod_read_unaligned(counts);

@@ -9,6 +9,7 @@ mod builder;
 mod catalog;
 mod checksum;
 mod cuts;
+mod disk;
 mod error;
 mod folder;
 mod index_query;
@@ -37,9 +38,13 @@ mod writer;
 
 pub use builder::{SegmentBuilder, Staged};
 pub use catalog::{Bulk, Index, MergeBudget, Scrubbed};
+pub use disk::{
+    DiskBuilder, DiskDraft, DiskIndex, DiskMatch, DiskScope, DiskSearchError, DiskUse,
+    fuzz_file as fuzz_disk_file,
+};
 pub use error::{Error, Result, Stopped};
 pub use index_query::{Bar, IndexQuery, Scope};
-pub use layer::ReadingId;
+pub use layer::{DepositKey, ReadingId};
 pub use room::{MemoryUse, Room};
 pub use search::Searcher;
 pub use simd::Simd;

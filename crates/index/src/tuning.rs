@@ -14,11 +14,21 @@ pub struct Tuning {
     pub fragment_index_rows: u64,
     /// The spectra in a segment of a small layer. A large layer's have up to four times as many.
     pub segment_spectra: u64,
+    /// The unidentified spectra that share an index of their fragments.
+    pub disk_group_spectra: usize,
+    /// A file of so many is merged no further, since a withdrawal rewrites its whole file.
+    pub disk_file_spectra: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { run_bytes: 32 << 20, fragment_index_rows: 800_000, segment_spectra: 32_000 }
+        Tuning {
+            run_bytes: 32 << 20,
+            fragment_index_rows: 800_000,
+            segment_spectra: 32_000,
+            disk_group_spectra: 1 << 15,
+            disk_file_spectra: 16_000_000,
+        }
     }
 }
 

@@ -69,6 +69,13 @@ impl Monitored for LabMonitor {
         let snapshot = self.lab.driver.searchable().borrow().snapshot.clone();
         metrics.gauge("spectra_indexed", "Spectra in the index.", snapshot.spectra());
         metrics.gauge("index_bytes", "The memory that the index takes.", snapshot.bytes());
+        let (all, on_disk) =
+            (snapshot.unidentified(), self.lab.driver.storage().library.unidentified().size());
+        metrics.gauge("unidentified_spectra", "Spectra that only sightings count.", all);
+        let lacking = all.saturating_sub(on_disk.spectra);
+        metrics.gauge("unidentified_to_index", "Those that sightings still wait for.", lacking);
+        metrics.gauge("unidentified_disk_bytes", "The disk of their index.", on_disk.disk_bytes);
+        metrics.gauge("unidentified_memory_bytes", "Its memory.", on_disk.memory_bytes);
         let ScrubCounts { passes, repaired_files, rebuilds } = &*self.scrubs;
         let [passes, repaired_files, rebuilds, queries] =
             [passes, repaired_files, rebuilds, &self.lab.queries_received].map(|n| n.load(Relaxed));

@@ -124,6 +124,7 @@ pub async fn run(
     tokio::spawn(storage.clone().try_writes_forever());
     tokio::spawn(storage.memory.clone().review_forever());
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
+    tokio::spawn(chores::unidentified::tend_forever(driver.clone()));
     tokio::spawn(chores::index::gather_pages_forever(driver.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));

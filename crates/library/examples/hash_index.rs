@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use spectra::{Entry, Spectrum};
+use spectra::{DepositEntry, Spectrum};
 use spectramesh_library::{Digest, HashIndex, SpectrumHashes};
 
 fn digest(deposit: u32) -> Digest {
@@ -20,7 +20,7 @@ fn hashes(deposit: &Digest, spectra: usize) -> SpectrumHashes {
             |at: usize| (300.0 * at as f64 + f64::from(bytes[at]), 1.0 + f64::from(bytes[8 + at]));
         let (mz, intensity) = (0..8).map(peak).unzip();
         let spectrum = Spectrum { precursor_mz: 500.0, charge: None, mz, intensity };
-        hashes.push(&Entry { spectrum, ..Entry::default() });
+        hashes.push(&DepositEntry::Unidentified { index: 0, spectrum });
     }
     hashes
 }

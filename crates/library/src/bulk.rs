@@ -4,9 +4,10 @@ use std::convert::Infallible;
 use std::sync::Mutex;
 use std::thread;
 
-use index::{ReadingId, Sorter};
-use spectra::{Entry, Provenance};
+use index::Sorter;
+use spectra::{DepositEntry, Entry, Provenance, Revision};
 
+use crate::format::{LogLevel, version_for};
 use crate::library::id_of;
 use crate::{Digest, Error, Library, Manifest};
 
@@ -33,16 +34,13 @@ impl Library {
         let numbers: Vec<u32> = deposits.iter().map(|deposit| deposit.number).collect();
         self.build(&numbers, threads, |nth, sorter| {
             let Prefilled { number, ref name, digest } = deposits[nth];
-            let entries = entries_of(number)?.map(Ok::<_, Infallible>);
-            let provenance = Provenance::default();
-            let Ok((writer, spectra)) =
-                self.write(digest, provenance.revision, entries, |one| sorter.push(number, one))?;
-            let (name, bins) = (name.clone(), sorter.take_bins());
-            let manifest =
-                self.commit(writer, Manifest { name, spectra, bins, order: number, provenance })?;
-            let reading = id_of(manifest.provenance);
-            self.prefilled.lock().unwrap().insert(digest, manifest);
-            Ok(Some((digest, reading, spectra)))
+            let entries = entries_of(number)?.map(|entry| Ok::<_, Infallible>(entry.into()));
+            let version = version_for(Revision::CURRENT, LogLevel::Sixteen);
+            let Ok(writer) = self.write(digest, version, entries, |it| sort(sorter, number, it))?;
+            let provenance = writer.provenance(Provenance::default());
+            let manifest = self.commit(writer, name, sorter.take_bins(), number, provenance)?;
+            self.prefilled.lock().unwrap().insert(digest, manifest.clone());
+            Ok(Some((digest, manifest)))
         })
     }
 
@@ -55,18 +53,18 @@ impl Library {
         let numbers: Vec<u32> = deposits.iter().map(|(number, _)| *number).collect();
         self.build(&numbers, threads, |nth, sorter| {
             let (number, digest) = *deposits[nth];
-            let replayed = self.replay(&digest, |entry| sorter.push(number, entry));
-            Ok(replayed.ok().map(|it| (digest, id_of(it.provenance), it.spectra)))
+            let replayed = self.replay(&digest, |it| sort(sorter, number, &it.entry));
+            Ok(replayed.ok().map(|manifest| (digest, manifest)))
         })
     }
 
     /// Has `read` give a sorter the entries of each deposit that the index lacks, and installs
-    /// those for which it returns a digest, a reading and a count.
+    /// those for which it returns a digest and a manifest.
     fn build<E: From<Error> + Send>(
         &self,
         numbers: &[u32],
         threads: usize,
-        read: impl Fn(usize, &mut Sorter) -> Result<Option<(Digest, ReadingId, u64)>, E> + Sync,
+        read: impl Fn(usize, &mut Sorter) -> Result<Option<(Digest, Manifest)>, E> + Sync,
     ) -> Result<(), E> {
         let bulk = self.index().bulk(numbers);
         let waiting: Vec<usize> =
@@ -79,8 +77,9 @@ impl Library {
             while let Some(nth) = next() {
                 let found =
                     read(nth, &mut sorter).inspect_err(|_| waiting.lock().unwrap().clear())?;
-                let Some((digest, reading, spectra)) = found else { continue };
-                whole.lock().unwrap().push((numbers[nth], digest, reading, spectra));
+                let Some((digest, it)) = found else { continue };
+                let counts = [it.spectra - it.unidentified, it.unidentified];
+                whole.lock().unwrap().push((numbers[nth], digest, id_of(it.provenance), counts));
                 // A cache that fills the memory leaves it in pieces too small for huge pages.
                 if self.index().is_in_memory() {
                     self.log.evict(&digest);
@@ -96,4 +95,9 @@ impl Library {
         let whole = whole.into_inner().unwrap();
         Ok(bulk.install(sorters?, &whole, threads).map_err(Error::from)?)
     }
+}
+
+/// [`Library::tend_unidentified`] sees to the unidentified ones afterwards.
+fn sort(sorter: &mut Sorter, number: u32, entry: &DepositEntry) {
+    entry.identified().inspect(|entry| sorter.push(number, entry));
 }

@@ -6,6 +6,7 @@
 //! lacks, `install` rebuilds.
 
 mod bulk;
+mod deposit_builder;
 mod disk;
 mod drafts;
 mod entries_digest;
@@ -19,11 +20,13 @@ mod shared_memory;
 pub mod spectrum_hashes;
 #[cfg(test)]
 mod tests;
+mod unidentified;
 
 pub use bulk::Prefilled;
 pub use drafts::TempFile;
 pub use entries_digest::EntriesDigest;
 pub use error::{Damage, Error};
+pub use format::LogLevel;
 pub use library::{INDEX_FOLDER, Library};
 pub use log::LOG_FOLDER;
 pub use log::file::Manifest;

@@ -6,30 +6,43 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use index::{Index, ReadingId, Room, SegmentBuilder, Staged};
-use spectra::{Entry, Provenance, Revision, ShortDigest};
+use index::{DiskIndex, Index, ReadingId, Room, SegmentBuilder, Tuning};
+use spectra::{Bins, DepositEntry, Entry, Provenance, ShortDigest, TracedEntry};
 
+use crate::deposit_builder::{Built, DepositBuilder};
 use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
+use crate::format::{LogLevel, version_for};
 use crate::log::file::{self, DepositWriter};
-use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log, block};
+use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log};
 use crate::{Damage, Digest, EntriesDigest, Error, Manifest, SpectrumHashes};
 
 pub const INDEX_FOLDER: &str = "index";
+/// Within that.
+const UNIDENTIFIED_FOLDER: &str = "unidentified";
 
 /// The readings of the releases that kept no digest of their entries all count as one.
 pub(crate) fn id_of(reading: Provenance) -> ReadingId {
     reading.entries.unwrap_or([u8::MAX; _])
 }
 
+/// It stays on the disk wherever the main index is.
+fn open_unidentified(folder: &Path) -> index::Result<Arc<DiskIndex>> {
+    let folder = folder.join(INDEX_FOLDER).join(UNIDENTIFIED_FOLDER);
+    DiskIndex::open(&folder, Tuning::default()).map(Arc::new)
+}
+
 /// Methods that return a `Result` or change the index wait for the disk. The others do not.
 pub struct Library {
     pub(crate) log: Log,
     index: Index,
+    pub(crate) unidentified: Arc<DiskIndex>,
+    /// Held while that gains a deposit from the log, so that a purge misses none.
+    pub(crate) tending: Mutex<()>,
     /// On the folder of an index in shared memory.
     pub(crate) index_lock: Option<File>,
     /// Segments of deposits that are durable and wait for their numbers.
-    pub(crate) staged: Mutex<HashMap<Digest, Staged>>,
+    pub(crate) staged: Mutex<HashMap<Digest, Built>>,
     /// Deposits that this process has prefilled and not yet installed. It need not read them back.
     pub(crate) prefilled: Mutex<HashMap<Digest, Manifest>>,
 }
@@ -44,17 +57,20 @@ impl Library {
     pub fn open_with_index_in_memory(folder: &Path) -> Result<Library, Error> {
         let log = Log::open(Arc::new(RealDisk), folder)?;
         Index::remove(folder.join(INDEX_FOLDER))?;
-        Ok(Library::new(log, Index::in_memory()))
+        Ok(Library::new(log, Index::in_memory(), open_unidentified(folder)?))
     }
 
     pub(crate) fn open_on(disk: Arc<dyn Disk>, folder: &Path) -> Result<Library, Error> {
-        Ok(Library::new(Log::open(disk, folder)?, Index::open(folder.join(INDEX_FOLDER))?))
+        let (log, index) = (Log::open(disk, folder)?, Index::open(folder.join(INDEX_FOLDER))?);
+        Ok(Library::new(log, index, open_unidentified(folder)?))
     }
 
-    pub(crate) fn new(log: Log, index: Index) -> Library {
+    pub(crate) fn new(log: Log, index: Index, unidentified: Arc<DiskIndex>) -> Library {
         Library {
             log,
             index,
+            unidentified,
+            tending: Mutex::default(),
             index_lock: None,
             staged: Mutex::default(),
             prefilled: Mutex::default(),
@@ -85,65 +101,72 @@ impl Library {
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
-        self.stage_with(self.index.builder(), provenance, name, digest, entries)
+        let entries = entries.map(|entry| entry.map(TracedEntry::from));
+        self.stage_with(self.index.builder(), LogLevel::Sixteen, provenance, name, digest, entries)
     }
 
-    /// The same with a `builder` of this library's index. Reading stops once that has failed.
+    /// The same for entries of any kind, with a `builder` of this library's index. Reading stops
+    /// once that has failed.
     pub fn stage_with<E>(
         &self,
-        mut builder: SegmentBuilder,
+        builder: SegmentBuilder,
+        level: LogLevel,
         provenance: Provenance,
         name: &str,
         digest: Digest,
-        entries: impl Iterator<Item = Result<Entry, E>>,
+        entries: impl Iterator<Item = Result<TracedEntry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
         let (order, has_failed) = (self.log.file_count() as u32 + 1, Cell::new(false));
         let entries = entries.take_while(|_| !has_failed.get());
-        let index = |entry: &Entry| {
+        let mut builder = DepositBuilder::new(builder, Some(self.unidentified.builder()));
+        let index = |entry: &DepositEntry| {
             builder.push(entry);
             has_failed.set(builder.has_failed());
         };
-        let (writer, spectra) = match self.write(digest, provenance.revision, entries, index)? {
-            Ok(written) => written,
+        let version = version_for(provenance.revision, level);
+        let writer = match self.write(digest, version, entries, index)? {
+            Ok(writer) => writer,
             Err(problem) => return Ok(Err(problem)),
         };
-        let segment = builder.finish()?;
-        let (name, bins) = (name.to_owned(), segment.bins().clone());
-        let manifest = self.commit(writer, Manifest { name, spectra, bins, order, provenance })?;
-        self.staged.lock().unwrap().insert(digest, segment.of_reading(id_of(manifest.provenance)));
+        let provenance = writer.provenance(provenance);
+        let built = builder.finish(digest, id_of(provenance))?;
+        let bins = built.identified.bins().clone();
+        let manifest = self.commit(writer, name, bins, order, provenance)?;
+        self.staged.lock().unwrap().insert(digest, built);
         Ok(Ok(manifest))
     }
 
-    /// Writes a deposit's entries to a temporary file, shows each to `also`, and counts them.
+    /// Writes a deposit's entries to a temporary file, and shows each to `also`.
     pub(crate) fn write<E>(
         &self,
         digest: Digest,
-        revision: Revision,
-        entries: impl Iterator<Item = Result<Entry, E>>,
-        mut also: impl FnMut(&Entry),
-    ) -> Result<Result<(DepositWriter, u64), E>, Error> {
-        let mut writer = DepositWriter::new(self.temp_file()?, digest, revision)?;
-        let mut spectra = 0;
-        for entry in entries {
-            let entry = match entry {
-                Ok(entry) if block::admits(&entry) => entry,
-                Ok(entry) => return Err(Error::Inadmissible(entry.index)),
+        version: u8,
+        entries: impl Iterator<Item = Result<TracedEntry, E>>,
+        mut also: impl FnMut(&DepositEntry),
+    ) -> Result<Result<DepositWriter, E>, Error> {
+        let mut writer = DepositWriter::of_version(self.temp_file()?, digest, version)?;
+        for traced in entries {
+            let traced = match traced {
+                Ok(traced) => traced,
                 Err(problem) => return Ok(Err(problem)),
             };
-            writer.push(&entry)?;
-            also(&entry);
-            spectra += 1;
+            writer.push(&traced)?;
+            also(&traced.entry);
         }
-        if spectra == 0 { Err(Error::Empty) } else { Ok(Ok((writer, spectra))) }
+        if writer.counts[0] == 0 { Err(Error::Empty) } else { Ok(Ok(writer)) }
     }
 
     pub(crate) fn commit(
         &self,
         writer: DepositWriter,
-        mut manifest: Manifest,
+        name: &str,
+        bins: Bins,
+        order: u32,
+        provenance: Provenance,
     ) -> Result<Manifest, Error> {
-        let digest = writer.digest;
-        self.keep(writer.finish(&mut manifest)?, &digest, manifest)
+        let (digest, [spectra, unidentified], name) = (writer.digest, writer.counts, name.into());
+        let manifest = Manifest { name, spectra, bins, order, provenance, unidentified };
+        self.keep(writer.finish(&manifest)?, &digest, manifest)
     }
 
     /// A sound file stays. If it is another reading of the same bytes, this one must not be indexed.
@@ -159,11 +182,12 @@ impl Library {
     ///
     /// [`export`]: Self::export
     pub fn import(&self, digest: Digest, copy: TempFile) -> Result<Manifest, Error> {
-        let mut builder = self.index.builder();
-        let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))?;
-        let segment = builder.finish()?;
+        let mut builder =
+            DepositBuilder::new(self.index.builder(), Some(self.unidentified.builder()));
+        let manifest = file::replay(copy.read()?, &digest, |it| builder.push(&it.entry))?;
+        let built = builder.finish(digest, id_of(manifest.provenance))?;
         let manifest = self.keep(copy, &digest, manifest)?;
-        self.staged.lock().unwrap().insert(digest, segment.of_reading(id_of(manifest.provenance)));
+        self.staged.lock().unwrap().insert(digest, built);
         Ok(manifest)
     }
 
@@ -206,21 +230,34 @@ impl Library {
     }
 
     /// Visits a deposit's entries, with every peak as it was deposited.
-    pub fn replay(&self, digest: &Digest, visit: impl FnMut(&Entry)) -> Result<Manifest, Error> {
+    pub fn replay(
+        &self,
+        digest: &Digest,
+        visit: impl FnMut(&TracedEntry),
+    ) -> Result<Manifest, Error> {
         self.log.replay(digest, visit)
+    }
+
+    /// A deposit's entry with this index, if it has one. It reads the whole file.
+    pub fn entry(
+        &self,
+        digest: &Digest,
+        index: u32,
+    ) -> Result<(Manifest, Option<TracedEntry>), Error> {
+        self.log.find(digest, index)
     }
 
     /// Those of all its entries. It reads the whole file.
     pub fn spectrum_hashes(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
         let mut hashes = SpectrumHashes::default();
-        self.replay(digest, |entry| hashes.push(entry))?;
+        self.replay(digest, |it| hashes.push(&it.entry))?;
         Ok(hashes)
     }
 
     /// Works the digest out from the log, for a deposit whose provenance has none.
     pub fn digest_entries(&self, digest: &Digest) -> Result<(Manifest, ShortDigest), Error> {
         let mut entries = EntriesDigest::default();
-        let manifest = self.replay(digest, |entry| entries.push(entry))?;
+        let manifest = self.replay(digest, |it| entries.push(&it.entry))?;
         Ok((manifest, entries.finish()))
     }
 
@@ -278,13 +315,16 @@ impl Library {
 
     /// Makes a deposit searchable under its number. Doing so again changes nothing.
     pub fn install(&self, digest: &Digest, number: u32) -> Result<(), Error> {
-        let segment = self.staged.lock().unwrap().remove(digest);
+        let built = self.staged.lock().unwrap().remove(digest);
         self.prefilled.lock().unwrap().remove(digest);
         if let Some(held) = self.index.digest_of(number) {
             return if held == *digest { Ok(()) } else { Err(Error::Renumbered(number)) };
         }
-        let segment = segment.map_or_else(|| self.rebuild(digest), Ok)?;
-        self.index.install(number, *digest, segment).map_err(|error| match error {
+        let Built { identified, unidentified } = built.map_or_else(|| self.rebuild(digest), Ok)?;
+        if let Some(Err(error)) = unidentified.map(|draft| self.unidentified.add(draft)) {
+            tracing::warn!(%error, "a deposit's unidentified spectra must be indexed again");
+        }
+        self.index.install(number, *digest, identified).map_err(|error| match error {
             index::Error::NumberTaken(number) => Error::Renumbered(number),
             error => error.into(),
         })
@@ -323,10 +363,10 @@ impl Library {
         self.staged.lock().unwrap().remove(digest);
     }
 
-    fn rebuild(&self, digest: &Digest) -> Result<Staged, Error> {
-        let mut builder = self.index.builder();
-        let manifest = self.log.replay(digest, |entry| builder.push(entry))?;
-        Ok(builder.finish()?.of_reading(id_of(manifest.provenance)))
+    fn rebuild(&self, digest: &Digest) -> Result<Built, Error> {
+        let mut builder = DepositBuilder::new(self.index.builder(), None);
+        let manifest = self.log.replay(digest, |it| builder.push(&it.entry))?;
+        Ok(builder.finish(*digest, id_of(manifest.provenance))?)
     }
 
     /// Whether the index was built from other entries than are `recorded` for one of these files.

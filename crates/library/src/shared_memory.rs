@@ -15,7 +15,7 @@ const NOTE: &str = "shared-index";
 impl Library {
     /// Opens the library in `folder`, with its index in a folder of its own under `shared_memory`.
     pub fn open_with_index_in(folder: &Path, shared_memory: &Path) -> Result<Library, Error> {
-        let Library { log, .. } = Library::open_with_index_in_memory(folder)?;
+        let Library { log, unidentified, .. } = Library::open_with_index_in_memory(folder)?;
         let name = blake3::hash(fs::canonicalize(folder)?.as_os_str().as_encoded_bytes());
         let name = &name.to_hex()[..16];
         remove_former_index(folder, shared_memory, name);
@@ -26,7 +26,7 @@ impl Library {
         if !index.deposits().iter().all(|(_, digest)| log.holds(digest)) {
             index.clear();
         }
-        let mut library = Library::new(log, index);
+        let mut library = Library::new(log, index, unidentified);
         library.index_lock = Some(lock);
         Ok(library)
     }

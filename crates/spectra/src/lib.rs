@@ -4,6 +4,7 @@
 //! `docs/reference/api.md` is the specification, and [`round`] its one rounding rule.
 
 pub mod bins;
+mod deposit_entry;
 mod history;
 mod hit;
 mod month;
@@ -18,6 +19,7 @@ mod spectrum;
 mod usi;
 
 pub use bins::Bins;
+pub use deposit_entry::{DepositEntry, Trace, TracedEntry};
 pub use history::{History, HistoryHash};
 pub use hit::{Hit, HitRef, LabId, TopK};
 pub use month::Month;

@@ -24,6 +24,16 @@ pub struct Match {
 /// assert_eq!(score::cosine(&query, &library, FragmentTolerance::Da(0.02)).millionths, 800_000);
 /// ```
 pub fn cosine(query: &Peaks, library: &Peaks, tolerance: FragmentTolerance) -> Match {
+    cosine_with_norm(query, library, library.squared_norm(), tolerance)
+}
+
+/// The same for a library spectrum of this squared norm, of which `library` has all that may pair.
+pub fn cosine_with_norm(
+    query: &Peaks,
+    library: &Peaks,
+    library_norm: u32,
+    tolerance: FragmentTolerance,
+) -> Match {
     let (positions, weights) = (library.positions(), library.weights());
     let mut pairs: Vec<(Reverse<u32>, u8, u8)> = Vec::new();
     let mut first = 0;
@@ -51,7 +61,7 @@ pub fn cosine(query: &Peaks, library: &Peaks, tolerance: FragmentTolerance) -> M
         }
     }
     Match {
-        millionths: millionths(dot, query.squared_norm(), library.squared_norm()),
+        millionths: millionths(dot, query.squared_norm(), library_norm),
         matched_peaks: query_taken.count_ones() as u8,
     }
 }

@@ -15,7 +15,7 @@ const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub struct Arguments {
     /// MGF with SEQ, MSP, sptxt, mzSpecLib text, blib, dlib, elib, or a TSV or Parquet library of DIA-NN or Spectronaut,
-    /// gzipped or not. Each is one deposit, saved
+    /// gzipped or not. With --keep-unidentified also mzML, mzXML or any MGF. Each is one deposit, saved
     /// whole or not at all. Depositing a file again adds nothing.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -29,7 +29,7 @@ pub struct Arguments {
     #[command(flatten)]
     selection: Selection,
     /// If a FILE was deposited before and is now read otherwise, withdraw that deposit and make a
-    /// new one. Give its NUMBER if it was withdrawn or retired, or if the lab cannot tell which it is.
+    /// new one. That is how a run gets its labels later. Give its NUMBER if it was withdrawn or retired, or if the lab cannot tell which it is.
     #[arg(long, value_name = "NUMBER", num_args = 0..=1, require_equals = true,
         default_missing_value = "known")]
     replace: Option<Replace>,

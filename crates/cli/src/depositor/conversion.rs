@@ -8,15 +8,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use formats::{DEFAULT_MAX_Q, Identifications, LibraryItem, Summary, TableRules, open};
+use spectra::Entry;
 
 use super::rewritten::Rewritten;
+use super::usis::Usis;
 
 pub struct Conversion {
     pub spectra: Input,
     pub table: Option<Input>,
     /// A library goes only by their cut and their rules for peptides.
     pub rules: TableRules,
-    pub drops_usis: bool,
+    pub usis: Usis,
     /// The digest of the files and choices, as 0.4.0 and 0.3.0 made it. They cut no library.
     pub earlier_sources: blake3::Hash,
 }
@@ -42,18 +44,12 @@ impl Conversion {
         name: &str,
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<()> {
-        let mut next_index = 0;
         let items =
             formats::read_library_as(rules.peptides.readers, None, self.spectra.rewound()?, name)?;
         let mut items = items.with_rules(rules.peptides).with_max_q(rules.max_q);
-        for item in &mut items {
-            if let Ok(LibraryItem::Entry(entry)) = &item {
-                for _ in next_index..entry.index {
-                    formats::mgf::write_placeholder(&mut out.mgf)?;
-                }
-                next_index = entry.index + 1;
-            }
-            out.add(item)?;
+        while let Some(item) = items.next() {
+            out.keep_place_of(&item)?;
+            out.add(item, &items.take_trace(), None)?;
         }
         out.warn_of(&items.warnings());
         out.receipt.left_out = items.remarks().left_out();
@@ -72,21 +68,31 @@ impl Conversion {
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<HashSet<u32>> {
         let (max_q, table_name) = (rules.max_q, table.path.to_string_lossy());
+        let keeps_unidentified = rules.peptides.keeps_unidentified;
         let passing = Identifications::read_with(table.rewound()?, &table_name, rules)?;
         let summary = passing.summary().clone();
         let path = std::path::absolute(&self.spectra.path)?;
         let mut items = passing.annotate(self.spectra.rewound()?, path)?;
         let mut written = HashSet::new();
-        for item in &mut items {
-            if let Ok(LibraryItem::Entry(entry)) = &item {
-                written.insert(entry.index);
+        while let Some(item) = items.next() {
+            if let Ok(
+                LibraryItem::Entry(Entry { index, .. }) | LibraryItem::Unidentified { index, .. },
+            ) = &item
+            {
+                written.insert(*index);
             }
-            out.add(item)?;
+            // Otherwise the entries are numbered among themselves.
+            if keeps_unidentified {
+                out.keep_place_of(&item)?;
+            }
+            let (trace, position) = items.take_trace();
+            out.add(item, &trace, Some(position))?;
         }
         out.warn_of(&items.warnings());
         out.warn_of(&items.left_out.listed);
         items.check_table_is_of_run()?;
-        let (identified, others) = (out.receipt.spectra, items.left_out.spectra);
+        let (identified, others) =
+            (out.receipt.spectra - out.receipt.unidentified, items.left_out.spectra);
         let unsupported = (items.left_out.unsupported > 0).then(|| {
             format!(
                 "{} matches are left out because their spectra lack their b and y ions, or have \
@@ -94,8 +100,10 @@ impl Conversion {
                 items.left_out.unsupported
             )
         });
-        if identified == 0 {
+        if out.receipt.spectra == 0 {
             bail!(unsupported.unwrap_or_else(|| nothing_passes(name, &summary, max_q)));
+        } else if identified == 0 && unsupported.is_none() {
+            out.receipt.warnings.push(nothing_passes(name, &summary, max_q));
         }
         out.receipt.left_out = items.left_out.unsupported;
         out.receipt.warnings.extend(unsupported);

@@ -8,6 +8,7 @@ mod restoring;
 mod rewritten;
 mod sources;
 mod table_flags;
+mod usis;
 
 use std::io;
 use std::path::Path;
@@ -25,6 +26,7 @@ pub use self::outcome::{blames_the_file, describe, is_of_disk, question};
 pub use self::prepared::Prepared;
 use self::sources::Spelt;
 use self::table_flags::TableFlags;
+use self::usis::Usis;
 use crate::connection::Connection;
 use crate::output::warn;
 
@@ -90,6 +92,20 @@ pub struct Selection {
     // holds nothing but accepted matches. See journal/file-formats.md.
     #[arg(long, conflicts_with = "max_q")]
     prefiltered: bool,
+    /// Also save each MS2 spectrum that has no accepted match. Only sightings count those, and a
+    /// run then needs no identifications. A DIA run is refused.
+    // It lets others find a spectrum that has no name yet: 97% of one real run. It is off because
+    // nobody has reviewed those, and they can show a patient's variant. Turn it on once `policy
+    // sightings` says who may ask. See journal/unidentified-spectra.md.
+    #[arg(long)]
+    pub keep_unidentified: bool,
+    /// Give each identified spectrum a USI in the public collection that --dataset names. Its hits
+    /// then show the run's name and the scan to every researcher.
+    // It lets researchers cite a hit, and open it at ProteomeXchange. It is off because runs are
+    // often named after patients. Turn it on for a data set that is public already. See
+    // journal/unidentified-spectra.md.
+    #[arg(long, conflicts_with = "no_usi")]
+    publish_usi: bool,
     /// Save no USI, so that no hit names its run. Without this, hits carry those of public
     /// collections: PXD, RPXD, PXL, MSV and RMSV.
     #[arg(long)]
@@ -117,7 +133,9 @@ impl Selection {
     }
 
     pub fn table_rules(&self) -> anyhow::Result<TableRules> {
-        Ok(self.table.rules(self.max_q()?, self.fixed.rules()))
+        let rules =
+            PeptideRules { keeps_unidentified: self.keep_unidentified, ..self.fixed.rules() };
+        Ok(self.table.rules(self.max_q()?, rules))
     }
 
     /// `path` is a library, or a run if there are `identifications`.
@@ -139,9 +157,11 @@ impl Selection {
         if path.is_file() || path.is_dir() {
             let format = Format::of(open(path)?, &name)?;
             ensure!(
-                identifications.is_some() || !matches!(format, Format::MzMl | Format::MzXml),
+                identifications.is_some()
+                    || self.keep_unidentified
+                    || !matches!(format, Format::MzMl | Format::MzXml),
                 "{name} is a run, which names no peptides; give its search engine's output with \
-                 --identifications"
+                 --identifications, or save it for sightings with --keep-unidentified"
             );
         }
         let whole_path = std::path::absolute(path)?;
@@ -164,14 +184,23 @@ impl Selection {
             Some(_) => max_q.is_some(),
             None => max_q != Some(DEFAULT_MAX_Q) && cuts_otherwise(&spectra, &name, max_q)?,
         };
-        let changes_entries =
-            !fixed_modification.is_empty() || preset.is_some() || self.no_usi || has_own_cut;
+        let usis = match (self.no_usi, self.publish_usi) {
+            (_, true) => Usis::published(&context, &name)?,
+            (true, _) => Usis::Dropped,
+            _ => Usis::AsInFile,
+        };
+        let changes_entries = !fixed_modification.is_empty()
+            || preset.is_some()
+            || !matches!(usis, Usis::AsInFile)
+            || has_own_cut;
         let is_parquet =
             Format::of(spectra.rewound()?, &name).is_ok_and(|it| it == Format::Parquet);
         let mut prepared = Prepared {
             file: spectra.rewound()?.try_clone()?,
             name,
             skip_invalid: self.skip_invalid,
+            keeps_unidentified: self.keep_unidentified,
+            untraced: None,
             sources: None,
             converted_from: None,
             conversion: None,
@@ -196,15 +225,16 @@ impl Selection {
         prepared.converted_from = Some(inputs[0].to_string());
         let earlier_sources =
             sources::digest(&inputs, &self.choices(has_own_cut && table.is_some())?);
-        let (rules, drops_usis) = (self.table_rules()?, self.no_usi);
-        let conversion = Conversion { spectra, table, rules, drops_usis, earlier_sources };
+        let rules = self.table_rules()?;
+        let conversion = Conversion { spectra, table, rules, usis, earlier_sources };
         let converted = prepared.rewrite(&conversion);
         prepared.conversion = Some(conversion);
         Ok((prepared, converted))
     }
 
     /// The flags that say which of the files' data is deposited, and so count among its sources.
-    /// One that says how to read the files does not, since a later release may need it.
+    /// One that says how to read the files does not, since a later release may need it. Nor does one
+    /// that only adds to a deposit, so that the lab asks for `--replace`.
     fn choices(&self, has_own_cut: bool) -> anyhow::Result<Vec<String>> {
         let max_q =
             self.max_q()?.map_or("prefiltered".to_owned(), |max_q| format!("max-q={max_q}"));

@@ -39,6 +39,9 @@ pub fn describe(path: &Path, receipt: &DepositReceipt) -> String {
     let file = path.display();
     let mut lines =
         vec![format!("{file}: saved at {lab} as deposit {deposit}, with {spectra} spectra")];
+    lines.extend((receipt.unidentified > 0).then(|| {
+        format!("{} of them are unidentified, and only sightings count those", receipt.unidentified)
+    }));
     lines.extend(
         receipt.replaced.map(|old| format!("it replaces deposit {old}, which is withdrawn")),
     );

@@ -6,7 +6,7 @@ use std::io::Seek;
 use anyhow::Context;
 use api::{Answer, ContextFields, DepositReceipt};
 use client::{Lab, Upload};
-use formats::Readers;
+use formats::{LibraryItem, PeptideRules, Readers};
 
 use super::conversion::Conversion;
 use super::rewritten::{Rewritten, with_left_out};
@@ -19,6 +19,9 @@ pub struct Prepared {
     pub file: File,
     pub(super) name: String,
     pub(super) skip_invalid: bool,
+    pub(super) keeps_unidentified: bool,
+    /// See [`api::UNTRACED`].
+    pub(super) untraced: Option<String>,
     /// The digest of the curator's files and choices, if they were converted.
     pub(super) sources: Option<String>,
     /// See [`api::CONVERTED_FROM`].
@@ -41,13 +44,17 @@ pub struct Prepared {
 impl Prepared {
     /// Converts the files into the MGF that the lab gets in their place.
     pub(super) fn rewrite(&mut self, conversion: &Conversion) -> anyhow::Result<()> {
-        let Conversion { spectra, rules, drops_usis, .. } = conversion;
+        let Conversion { spectra, rules, usis, .. } = conversion;
         // The file has no name, so that no copy of the spectra outlasts this process.
         self.file = tempfile::tempfile().context("cannot make a temporary file")?;
         let skip_invalid = std::mem::take(&mut self.skip_invalid);
-        let mut rewritten =
-            Rewritten { drops_usis: *drops_usis, ..Rewritten::to(&self.file, skip_invalid) };
+        let mut rewritten = Rewritten {
+            usis: usis.clone(),
+            untraced: Some(Default::default()),
+            ..Rewritten::to(&self.file, skip_invalid)
+        };
         let identified = conversion.write(rules.clone(), &self.name, &mut rewritten)?;
+        self.untraced = rewritten.untraced.as_ref().map(|it| it.finalize().to_string());
         let (left_out, account) = rewritten.finish()?;
         (self.left_out, self.account) = (Some(left_out), account);
         self.file.rewind()?;
@@ -64,6 +71,26 @@ impl Prepared {
         let hashed = hasher.update_reader(file).and_then(|_| file.rewind());
         hashed.with_context(|| format!("cannot read {}", self.name))?;
         Ok(hasher.finalize().to_string())
+    }
+
+    /// The spectra that a lab would save, and how many of them are unidentified.
+    pub fn count(self) -> anyhow::Result<(u64, u64)> {
+        if let Some(converted) = &self.left_out {
+            return Ok((converted.spectra, converted.unidentified));
+        }
+        let rules =
+            PeptideRules { keeps_unidentified: self.keeps_unidentified, ..Default::default() };
+        let (mut spectra, mut unidentified) = (0, 0);
+        for item in formats::read_library(&self.file, &self.name)?.with_rules(rules) {
+            match item {
+                Ok(LibraryItem::Entry(_)) => spectra += 1,
+                Ok(LibraryItem::Unidentified { .. }) => unidentified += 1,
+                Err(problem) if problem.fatal || !self.skip_invalid => anyhow::bail!(problem),
+                _ => {}
+            }
+        }
+        anyhow::ensure!(spectra + unidentified > 0, "it has no spectrum to deposit");
+        Ok((spectra + unidentified, unidentified))
     }
 
     /// If it fails with a [`question`], it can be sent again with the answer.
@@ -105,6 +132,8 @@ impl Prepared {
             file,
             name,
             skip_invalid,
+            keeps_unidentified: self.keeps_unidentified,
+            untraced: self.untraced.as_deref(),
             sources,
             revision: Readers::Current.revision(),
             converted_from: self.converted_from.as_deref(),

@@ -88,7 +88,7 @@ impl Conversion {
         name: &str,
     ) -> anyhow::Result<(File, DepositReceipt)> {
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
-        let mut rewritten = Rewritten { drops_usis: self.drops_usis, ..Rewritten::to(&file, true) };
+        let mut rewritten = Rewritten { usis: self.usis.clone(), ..Rewritten::to(&file, true) };
         // An earlier release may have lacked the check that fails.
         if let Err(error) = self.write(rules, name, &mut rewritten)
             && is_of_disk(&error)
@@ -129,7 +129,8 @@ impl Prepared {
             file.rewind()?;
             // It names that deposit and carries no answer, so it can do nothing but restore it.
             let (sources, no_answer) = (Some(&*lost.digest), Answer::default());
-            let upload = Upload { revision, sources, ..self.upload(&file, &no_answer) };
+            let upload =
+                Upload { revision, sources, untraced: None, ..self.upload(&file, &no_answer) };
             match lab.deposit(upload).await.map_err(anyhow::Error::from) {
                 Ok(saved) => {
                     let mut saved = with_left_out(saved, left_out);

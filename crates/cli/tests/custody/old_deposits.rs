@@ -59,7 +59,9 @@ fn saved_peptides(data: &Path, bytes: &[u8]) -> Vec<String> {
     std::fs::create_dir(copy.path().join("log")).unwrap();
     std::fs::copy(log_file(data, bytes), log_file(copy.path(), bytes)).unwrap();
     let (library, digest) = (Library::open(copy.path()).unwrap(), blake3::hash(bytes).into());
-    library.replay(&digest, |entry| peptides.push(entry.peptide.clone())).unwrap();
+    library
+        .replay(&digest, |it| peptides.extend(it.entry.identified().map(|it| it.peptide.clone())))
+        .unwrap();
     peptides
 }
 

@@ -388,6 +388,8 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
         let mut reading = tempfile::tempfile().unwrap();
         std::io::Write::write_all(&mut reading, &file(seed)).unwrap();
         let upload = client::Upload {
+            keeps_unidentified: false,
+            untraced: None,
             file: &reading,
             name: "run.mgf",
             skip_invalid: false,

@@ -67,7 +67,7 @@ async fn the_pin_of_several_runs_gives_each_run_its_own_matches() {
             LibraryItem::Entry(entry) => {
                 Some(format!("{} {}", measured[entry.index as usize], entry.peptide))
             }
-            LibraryItem::Decoy { .. } => None,
+            _ => None,
         }));
         assert!(found.len() >= 20 && found == expected, "{file}: {found:?} {expected:?}");
 

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use spectra::Trace;
+
 use super::checks::{Checked, objection};
 use super::locate::Location;
 use super::row::Match;
@@ -25,6 +27,8 @@ pub struct AnnotatedRun<'a> {
     unlocated: Vec<(Match, Location)>,
     tolerance: Tolerance,
     objection: Option<String>,
+    /// The spectrum of the last item, whose match was faulty. It is kept as unidentified.
+    unmatched: Option<Record>,
     pub left_out: LeftOut,
 }
 
@@ -100,8 +104,41 @@ impl<'a> AnnotatedRun<'a> {
             let by_precursor = || precision.rival_of(checked.measured.as_ref()?, tolerance);
             checked.unreported = checked.unreported.or_else(by_precursor);
         }
-        let left_out = LeftOut::default();
-        Self { records, table_file, located, unlocated, tolerance, objection, left_out }
+        let (unmatched, left_out) = Default::default();
+        Self { records, table_file, located, unlocated, tolerance, objection, unmatched, left_out }
+    }
+
+    /// Gives the trace of the last item, once, and its place among the spectra of all MS levels.
+    pub fn take_trace(&mut self) -> (Trace, u64) {
+        (std::mem::take(&mut self.records.last_trace), self.records.last_position)
+    }
+
+    /// Nothing if it is left out.
+    fn item_of(&mut self, mut record: Record) -> Option<Result<LibraryItem, Finding>> {
+        let rows = self.located.remove(&record.index).unwrap_or_default();
+        let keeps = self.records.rules.keeps_unidentified;
+        if keeps && rows.is_empty() {
+            return Some(self.keep(record));
+        }
+        let measured = keeps.then(|| record.as_measured()).flatten();
+        let has_match = self.identify(&mut record, rows);
+        let item = has_match.then(|| self.records.library_item(record).transpose()).flatten();
+        match (item, measured) {
+            (None | Some(Ok(LibraryItem::Decoy { .. })), Some(record)) => Some(self.keep(record)),
+            (Some(Err(finding)), measured) => {
+                self.unmatched = measured;
+                Some(Err(finding))
+            }
+            (item, _) => {
+                self.left_out.spectra += u64::from(item.is_none());
+                item
+            }
+        }
+    }
+
+    fn keep(&mut self, record: Record) -> Result<LibraryItem, Finding> {
+        self.left_out.spectra += 1;
+        self.records.unidentified_item(record)
     }
 
     /// The oddities so far in entries that were read all the same.
@@ -212,16 +249,16 @@ impl Iterator for AnnotatedRun<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let item = loop {
+            // If the spectrum itself was at fault, that has been said.
+            if let Some(item @ Ok(_)) = self.unmatched.take().map(|record| self.keep(record)) {
+                break item;
+            }
             match self.records.next() {
                 None => return self.next_orphan().map(Err),
-                Some(Ok(mut record)) => {
-                    let rows = self.located.remove(&record.index).unwrap_or_default();
-                    if self.identify(&mut record, rows)
-                        && let Some(item) = self.records.library_item(record).transpose()
-                    {
+                Some(Ok(record)) => {
+                    if let Some(item) = self.item_of(record) {
                         break item;
                     }
-                    self.left_out.spectra += 1;
                 }
                 Some(Err(finding)) => {
                     // The spectra that were not reached explain the rows that are left.

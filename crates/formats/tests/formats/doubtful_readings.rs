@@ -78,6 +78,7 @@ fn entries(items: impl Iterator<Item = LibraryItem>) -> String {
     let describe = |item| match item {
         LibraryItem::Entry(entry) => format!("{} {}", entry.index, entry.peptide),
         LibraryItem::Decoy { .. } => "decoy".to_owned(),
+        LibraryItem::Unidentified { .. } => panic!("none was asked for"),
     };
     Vec::from_iter(items.map(describe)).join(", ")
 }

@@ -17,6 +17,7 @@ fn annotate(table: &str, run: &str, max_q: Option<f64>) -> Vec<String> {
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
+        Ok(LibraryItem::Unidentified { .. }) => panic!("none was asked for"),
         Err(problem) => format!("{problem}"),
     };
     items.map(describe).collect()

@@ -52,6 +52,7 @@ fn check_items(items: &[Result<LibraryItem, Problem>]) {
         match item {
             Err(problem) => assert!(!is_last(problem) || place + 1 == items.len()),
             Ok(LibraryItem::Decoy { .. }) => {}
+            Ok(LibraryItem::Unidentified { .. }) => panic!("none was asked for"),
             // An entry survives being written and read again, so it was valid and canonical.
             Ok(LibraryItem::Entry(entry)) => {
                 let mut file = Vec::new();

@@ -47,6 +47,7 @@ mod sheets;
 mod stacked_masses;
 mod table_rows;
 mod transitions;
+mod unidentified;
 mod unread_columns;
 mod verdicts;
 

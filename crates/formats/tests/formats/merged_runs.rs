@@ -19,6 +19,7 @@ pub fn annotate(table: &str, run: &str, path: &str) -> String {
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
+        Ok(LibraryItem::Unidentified { .. }) => panic!("none was asked for"),
         Err(problem) => format!("{problem}"),
     };
     match table.annotate(Cursor::new(run), path) {

@@ -13,6 +13,7 @@ fn read_by(readers: Readers, file: impl AsRef<[u8]>) -> Vec<String> {
     Vec::from_iter(items.with_rules(any_mass()).map(|item| match item {
         Ok(LibraryItem::Entry(entry)) => entry.peptide,
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
+        Ok(LibraryItem::Unidentified { .. }) => panic!("none was asked for"),
         Err(problem) => problem.message,
     }))
 }

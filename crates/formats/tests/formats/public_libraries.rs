@@ -42,6 +42,7 @@ fn outcomes(file: &[u8], rules: PeptideRules) -> Vec<String> {
     Vec::from_iter(items.map(|item| match item {
         Ok(LibraryItem::Entry(entry)) => entry.peptide,
         Ok(LibraryItem::Decoy { .. }) => "decoy".into(),
+        Ok(LibraryItem::Unidentified { .. }) => panic!("none was asked for"),
         Err(problem) => problem.to_string(),
     }))
 }

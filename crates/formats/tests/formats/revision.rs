@@ -46,6 +46,7 @@ fn entries_of(items: impl Iterator<Item = Result<LibraryItem, Problem>>) -> Vec<
             Some(format!("{:?}", (it.index, it.peptide, it.usi, it.spectrum)))
         }
         LibraryItem::Decoy { .. } => None,
+        LibraryItem::Unidentified { .. } => panic!("none was asked for"),
     };
     items.flatten().filter_map(describe).collect()
 }

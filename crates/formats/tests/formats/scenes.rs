@@ -83,6 +83,7 @@ pub fn deposit_with(table: &str, run: &str, path: &str, rules: TableRules) -> Ou
                 outcome.precursors.push(entry.spectrum.precursor_mz);
             }
             Ok(LibraryItem::Decoy { .. }) => outcome.peptides.push("decoy".into()),
+            Ok(LibraryItem::Unidentified { .. }) => panic!("none was asked for"),
             Err(problem) => outcome.problems.push(problem.to_string()),
         }
     }

@@ -35,12 +35,12 @@ impl Bulk<'_> {
         Sorter::new(self.index.writer.tuning.run_bytes, self.index.room.clone())
     }
 
-    /// Makes the `deposits` searchable, each a (number, digest, reading, count of spectra) that this
-    /// [`wants`](Self::wants). What the sorters have of any other deposit is left out.
+    /// Makes the `deposits` searchable, each a (number, digest, reading, counts of identified and
+    /// unidentified spectra) that this [`wants`](Self::wants). What the sorters have of any other deposit is left out.
     pub fn install(
         self,
         sorters: Vec<Sorter>,
-        deposits: &[(u32, [u8; 32], ReadingId, u64)],
+        deposits: &[(u32, [u8; 32], ReadingId, [u64; 2])],
         threads: usize,
     ) -> Result<()> {
         let whole: HashSet<u32> = deposits.iter().map(|&(number, ..)| number).collect();
@@ -51,11 +51,14 @@ impl Bulk<'_> {
         let is_whole = |number| whole.contains(&number);
         let Index { writer, room, .. } = self.index;
         let unlisted = writer.write_layer(Sorted::new(sorters)?, is_whole, threads, room)?;
-        let held = |&(number, digest, reading, spectra)| HeldDeposit {
-            number,
-            spectra: spectra as u32,
-            digest,
-            reading,
+        let held = |&(number, digest, reading, [spectra, unidentified]): &(_, _, _, [u64; 2])| {
+            HeldDeposit {
+                unidentified: unidentified as u32,
+                number,
+                spectra: spectra as u32,
+                digest,
+                reading,
+            }
         };
         self.index.list(
             &mut lock(&self.index.state),

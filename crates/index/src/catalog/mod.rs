@@ -162,6 +162,7 @@ impl Index {
             spectra: staged.spectra() as u32,
             digest,
             reading: staged.reading,
+            unidentified: staged.unidentified,
         };
         self.list(&mut state, staged.unlisted, vec![deposit]);
         Ok(())
@@ -202,6 +203,6 @@ impl Index {
 }
 
 /// A snapshot is replaced whole, so a panic elsewhere cannot leave it half changed.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

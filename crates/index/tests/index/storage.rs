@@ -13,7 +13,13 @@ use crate::fixture::{BruteForce, Chemistry, install, search};
 
 const SEED: u64 = 1;
 /// Several runs to a deposit, several segments to a layer, and both layouts.
-const TINY: Tuning = Tuning { run_bytes: 20_000, fragment_index_rows: 0, segment_spectra: 256 };
+const TINY: Tuning = Tuning {
+    run_bytes: 20_000,
+    fragment_index_rows: 0,
+    segment_spectra: 256,
+    disk_group_spectra: 256,
+    disk_file_spectra: 4096,
+};
 const TINY_ROWS: Tuning = Tuning { fragment_index_rows: u64::MAX, ..TINY };
 
 fn lab(deposits: u32, entries: u32) -> (TempDir, Index, Vec<Vec<Entry>>) {

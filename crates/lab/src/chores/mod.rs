@@ -5,4 +5,5 @@ pub mod log_scrub;
 pub mod losses;
 pub mod lost_records;
 pub mod names;
+pub mod unidentified;
 pub mod withdrawn_hashes;

@@ -30,11 +30,13 @@ pub struct Comparer {
     api: Arc<CuratorApi>,
     request: Arc<DepositRequest>,
     hashes: Option<Arc<Hashes>>,
+    /// Those of the last [`Comparison`].
+    pub whole_runs: Vec<Digest>,
 }
 
 impl Comparer {
     pub fn new(api: Arc<CuratorApi>, request: Arc<DepositRequest>) -> Comparer {
-        Comparer { api, request, hashes: None }
+        Comparer { api, request, hashes: None, whole_runs: Vec::new() }
     }
 
     pub async fn compare(
@@ -62,13 +64,23 @@ impl Comparer {
                 disk.compare_scans(ToCompare { held, withdrawn }, from_log, (own, of_run))?;
             let mut namesakes = Vec::from_iter(held.keys().copied());
             namesakes.retain(|digest| is_namesake(disk, &request, digest));
-            Ok::<_, library::Error>(Comparison { held, withdrawn, namesakes, ..comparison })
+            let mut whole_runs = Vec::from_iter(held.keys().copied());
+            whole_runs.retain(|it| request.keeps_unidentified || disk.library.has_unidentified(it));
+            Ok::<_, library::Error>(Comparison {
+                held,
+                withdrawn,
+                namesakes,
+                whole_runs,
+                ..comparison
+            })
         });
         // The work goes on, so the next try finds more of it done.
         let mut looking = std::pin::pin!(looking);
         loop {
             match timeout(WAIT_FOR_INDEX, &mut looking).await {
-                Ok(comparison) => return Ok(comparison?),
+                Ok(comparison) => {
+                    return Ok(comparison.inspect(|it| self.whole_runs.clone_from(&it.whole_runs))?);
+                }
                 Err(_) => match storage.held_index.lacking() + storage.withdrawn_index.lacking() {
                     0 => {}
                     lacking => return Err(DepositError::Hashing(lacking)),

@@ -23,7 +23,7 @@ use super::context::{CuratorApi, deposit_named, parameters};
 use super::dropped_commands;
 use super::parse::DepositRequest;
 use super::saving::save;
-use super::upload;
+use super::{unidentified, upload};
 use crate::machine::{
     DepositName, Event, GivenContext, ListedDeposit, Refusal, Request, Response, Seen, Sender,
     Upload,
@@ -36,6 +36,7 @@ pub struct Parameters {
     // What `deposit --skip-invalid` sends. That flag says what it gains and why it is off.
     #[serde(default)]
     skip_invalid: bool,
+    unidentified: Option<String>,
     sources: Option<String>,
     revision: Option<u16>,
     #[serde(default)]
@@ -104,6 +105,14 @@ impl Parameters {
         Ok(GivenContext { context: DepositContext::default().with(given)?, not_inherited })
     }
 
+    fn keeps_unidentified(&self) -> Result<bool, Problem> {
+        match self.unidentified.as_deref() {
+            None => Ok(false),
+            Some("keep") => Ok(true),
+            Some(_) => Err(Problem::bad_request("unidentified takes only the word keep")),
+        }
+    }
+
     fn answer(&self) -> Result<Answer, Problem> {
         let (beside, revive) =
             (numbers_in("beside", &self.beside)?, numbers_in("revive", &self.revive)?);
@@ -136,7 +145,7 @@ pub async fn deposit(
     upload::refuse_form(&headers)?;
     let given = parameters(query)?;
     let (conversion, answer) = (given.conversion()?, given.answer()?);
-    let context = given.context(&headers)?;
+    let (context, keeps_unidentified) = (given.context(&headers)?, given.keeps_unidentified()?);
     let Parameters { name, skip_invalid, marks, only_new, .. } = given;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
@@ -159,10 +168,13 @@ pub async fn deposit(
         seen.next().map(str::parse::<u32>).transpose().map_err(|_| Problem::bad_request(wrong))
     };
     let seen = Seen { tag, deposits: count()?, kept: count()? };
-    let converted_from = header(api::CONVERTED_FROM).map(|it| blake3::Hash::from_hex(&*it));
-    let converted_from = converted_from.transpose().map_err(|_| {
-        Problem::bad_request("SpectraMesh-Converted-From takes 64 hexadecimal digits")
-    })?;
+    let digest_in = |name, shown: &str| {
+        let digest = header(name).map(|it| blake3::Hash::from_hex(&*it).map(library::Digest::from));
+        let wrong = |_| Problem::bad_request(format!("{shown} takes 64 hexadecimal digits"));
+        digest.transpose().map_err(wrong)
+    };
+    let converted_from = digest_in(api::CONVERTED_FROM, "SpectraMesh-Converted-From")?;
+    let untraced = conversion.and(digest_in(api::UNTRACED, "SpectraMesh-Untraced")?);
     let storage = api.driver.storage().clone();
     storage.watch.check()?;
     let place = api.uploads.take(curator)?;
@@ -171,6 +183,10 @@ pub async fn deposit(
     if answer.replace.is_some() {
         api.driver.query(|machine| machine.refuse_replacing())?;
     }
+    if keeps_unidentified {
+        unidentified::check_taken(&api)?;
+    }
+    let log_level = unidentified::log_level(&api);
     // Before the file is received, so that it overrules no withdrawal that comes meanwhile.
     let revival = match answer.replace {
         Some(Replace::Deposit(number)) => api.driver.query(|machine| machine.revival_of(number)),
@@ -180,7 +196,7 @@ pub async fn deposit(
     let marks = upload::receive_marks(&storage, &mut body, marks).await?;
     let upload::Received { digest, file } = upload::receive(&storage, &mut body, u64::MAX).await?;
     drop(body);
-    let (bytes, converted_from) = (file.written(), converted_from.map(Into::into));
+    let (bytes, digest) = (file.written(), untraced.unwrap_or(digest));
     let revision = conversion.map_or(Revision::CURRENT, |it| it.1.min(Revision::CURRENT));
     let converted =
         conversion.map(|_| Provenance::name_conversion(&digest, converted_from.as_ref()));
@@ -198,8 +214,16 @@ pub async fn deposit(
     };
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
-        let request =
-            DepositRequest { name, skip_invalid, upload, file, marks, parser: None.into() };
+        let request = DepositRequest {
+            name,
+            skip_invalid,
+            keeps_unidentified,
+            log_level,
+            upload,
+            file,
+            marks,
+            parser: None.into(),
+        };
         let saved = save(&api, request).await;
         drop((place, under_way));
         saved.inspect_err(|refusal| {
@@ -316,6 +340,7 @@ pub async fn list(
             unsettled,
             first_in_doubt,
             knows_withdrawn_scans: true,
+            refuses_unidentified: unidentified::check_taken(&own).err().map(|it| it.detail),
             ..whole_list(&own)?
         };
         Ok::<_, Refusal>(Json(list).into_response())
@@ -325,6 +350,7 @@ pub async fn list(
 
 fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
     let storage = api.driver.storage();
+    let snapshot = api.driver.searchable().borrow().snapshot.clone();
     let describe = |row| {
         let ListedDeposit { record, is_retired, is_withdrawn, is_lost, context, context_version } =
             row;
@@ -334,6 +360,8 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
             deposit: record.number,
             name: name.filter(|_| !is_withdrawn).unwrap_or_default(),
             spectra: record.reading.spectra(),
+            unidentified: snapshot.unidentified_of(record.number, &record.digest),
+            deposited: record.reading.month.map(|month| month.to_string()),
             digest: library::hex(&record.digest),
             retired: is_retired,
             withdrawn: is_withdrawn,

@@ -117,14 +117,20 @@ impl KnownFiles {
 
     /// For a receipt that confirms the deposit.
     pub fn into_report(self) -> ParseReport {
+        let unidentified = self.held.map_or(0, |held| held.unidentified);
         let warning = match self.survey {
             Ok(survey) if self.is_same => return survey.report,
+            Ok(survey) if (survey.report.unidentified > 0) != (unidentified > 0) => format!(
+                "this deposit stays as it was made, {} its unidentified spectra. To withdraw it and \
+                 deposit the file as it is read now, add --replace (replace=known)",
+                if unidentified > 0 { "with" } else { "without" }
+            ),
             Ok(_) => api::DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned(),
             Err(reason) => format!(
                 "an earlier release made this deposit, and a new one would be refused: {reason}"
             ),
         };
-        ParseReport { warnings: vec![warning], ..Default::default() }
+        ParseReport { unidentified, warnings: vec![warning], ..Default::default() }
     }
 
     pub fn restore(

@@ -9,6 +9,7 @@ mod corrections;
 mod deposits;
 mod doubts;
 mod dropped_commands;
+mod entries;
 mod error;
 mod given_context;
 mod handover;
@@ -20,6 +21,7 @@ mod saving;
 mod searches;
 mod settlement;
 mod shared_scans;
+mod unidentified;
 mod upload;
 mod upload_places;
 mod upload_progress;
@@ -51,6 +53,7 @@ pub fn router(
             "/v1/deposits/{number}/context",
             put(corrections::correct).layer(Extension(losses.clone())),
         )
+        .route("/v1/deposits/{number}/entries/{index}", get(entries::show))
         .route("/v1/files/{digest}", delete(deposits::withdraw_file))
         .route("/v1/losses", delete(settlement::accept_loss).layer(Extension(losses)))
         .route("/v1/membership", delete(deposits::leave))

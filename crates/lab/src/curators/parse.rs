@@ -1,10 +1,10 @@
 //! Reading an uploaded file, to look at it or to stage it. All of this blocks.
 
-use formats::{FileError, LibraryItem, LibraryReader, Readers};
+use formats::{FileError, LibraryItem, LibraryReader, PeptideRules, Readers};
 use index::SegmentBuilder;
-use library::{Digest, EntriesDigest, Library, Manifest, TempFile};
+use library::{Digest, EntriesDigest, Library, LogLevel, Manifest, TempFile};
 use parking_lot::Mutex;
-use spectra::{Entry, Provenance, Revision, ShortDigest};
+use spectra::{DepositEntry, Provenance, Revision, ShortDigest, TracedEntry};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::error::DepositError;
@@ -21,6 +21,8 @@ const FEW_ENTRIES: usize = 1000;
 pub struct DepositRequest {
     pub name: String,
     pub skip_invalid: bool,
+    pub keeps_unidentified: bool,
+    pub log_level: LogLevel,
     pub upload: Upload,
     pub file: TempFile,
     /// The [hashes](library::spectrum_hashes::hashes_of_run) of all the spectra in the files that were
@@ -33,6 +35,7 @@ pub struct DepositRequest {
 /// What the curator should know about a file: above all, the entries that are not in its deposit.
 #[derive(Default)]
 pub struct ParseReport {
+    pub unidentified: u64,
     pub decoys: u64,
     pub skipped: u64,
     pub left_out: u64,
@@ -51,19 +54,22 @@ pub struct Survey {
 }
 
 /// Reads the file without keeping anything, and shows each entry to `visit`.
-pub fn survey(request: &DepositRequest, visit: impl FnMut(&Entry)) -> Result<Survey, DepositError> {
+pub fn survey(
+    request: &DepositRequest,
+    visit: impl FnMut(&DepositEntry),
+) -> Result<Survey, DepositError> {
     survey_as(Readers::Current, request, visit)
 }
 
 pub fn survey_as(
     readers: Readers,
     request: &DepositRequest,
-    mut visit: impl FnMut(&Entry),
+    mut visit: impl FnMut(&DepositEntry),
 ) -> Result<Survey, DepositError> {
     let mut entries = Entries::of(request, true, readers)?;
     let (mut spectra, mut digest) = (0, EntriesDigest::default());
     for entry in &mut entries {
-        let entry = entry?;
+        let entry = entry?.entry;
         spectra += 1;
         digest.push(&entry);
         visit(&entry);
@@ -95,7 +101,7 @@ pub fn stage(
             }
             next => next.inspect(|_| count += 1),
         });
-        library.stage_with(builder, provenance, &request.name, digest, all)
+        library.stage_with(builder, request.log_level, provenance, &request.name, digest, all)
     };
     let staged = match is_large {
         false => save(&mut entries),
@@ -133,6 +139,8 @@ impl Entries {
             FileError::Disk { reason, .. } => DepositError::Disk(reason),
             faulty => DepositError::Unreadable(faulty.to_string()),
         })?;
+        let keeps_unidentified = request.keeps_unidentified;
+        let reader = reader.with_rules(PeptideRules { keeps_unidentified, ..Default::default() });
         Ok(Entries { reader, skip_invalid, report: ParseReport::default() })
     }
 
@@ -145,12 +153,19 @@ impl Entries {
 }
 
 impl Iterator for Entries {
-    type Item = Result<Entry, DepositError>;
+    type Item = Result<TracedEntry, DepositError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        for item in &mut self.reader {
+        loop {
+            let item = self.reader.next()?;
+            let mut traced =
+                |entry| Some(Ok(TracedEntry { entry, trace: self.reader.take_trace() }));
             match item {
-                Ok(LibraryItem::Entry(entry)) => return Some(Ok(entry)),
+                Ok(LibraryItem::Entry(entry)) => return traced(DepositEntry::Identified(entry)),
+                Ok(LibraryItem::Unidentified { index, spectrum }) => {
+                    self.report.unidentified += 1;
+                    return traced(DepositEntry::Unidentified { index, spectrum });
+                }
                 Ok(LibraryItem::Decoy { .. }) => self.report.decoys += 1,
                 Err(problem) if problem.of_disk => {
                     return Some(Err(DepositError::Disk(problem.message)));
@@ -169,6 +184,5 @@ impl Iterator for Entries {
                 }
             }
         }
-        None
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::mpsc::sync_channel;
 use std::thread::Scope;
 
-use spectra::Entry;
+use spectra::TracedEntry;
 
 /// Entries are handed over once they weigh so many peaks. An entry's texts weigh as much as some.
 const CHUNK_PEAKS: usize = 32 << 10;
@@ -13,15 +13,15 @@ const CHUNKS_AHEAD: usize = 4;
 /// The same items, up to the first error. Reading stops once they are dropped.
 pub fn read_ahead<'scope, Failure: Send + 'scope>(
     threads: &'scope Scope<'scope, '_>,
-    entries: impl Iterator<Item = Result<Entry, Failure>> + Send + 'scope,
-) -> impl Iterator<Item = Result<Entry, Failure>> {
+    entries: impl Iterator<Item = Result<TracedEntry, Failure>> + Send + 'scope,
+) -> impl Iterator<Item = Result<TracedEntry, Failure>> {
     let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
     let reading = threads.spawn(move || {
         let (mut chunk, mut peaks) = (Vec::new(), 0);
         for entry in entries {
             chunk.push(entry);
-            let Some(Ok(entry)) = chunk.last() else { break };
-            peaks += entry.spectrum.mz.len() + TEXT_PEAKS;
+            let Some(Ok(TracedEntry { entry, .. })) = chunk.last() else { break };
+            peaks += entry.spectrum().mz.len() + TEXT_PEAKS;
             if peaks >= CHUNK_PEAKS {
                 sender.send(std::mem::take(&mut chunk)).ok()?;
                 peaks = 0;
@@ -42,7 +42,7 @@ mod tests {
     fn every_entry_comes_in_order_up_to_the_first_error_and_dropping_ends_the_reading() {
         let item = |index| match index {
             5000 => Err(index),
-            _ => Ok(Entry { index, ..Entry::default() }),
+            _ => Ok(spectra::Entry { index, ..Default::default() }.into()),
         };
         std::thread::scope(|threads| {
             assert!(read_ahead(threads, (0..3000).map(item)).eq((0..3000).map(item)));

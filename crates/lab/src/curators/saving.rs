@@ -110,8 +110,15 @@ impl Reader {
         tracing::info!(deposit = saved.number, spectra, is_new = saved.is_new, "saved a deposit");
         let was_known = self.known.is_some() || !saved.is_new;
         let report = self.report.or(self.known.map(KnownFiles::into_report)).unwrap_or_default();
-        let ParseReport { decoys, skipped, left_out, corrected_precursors, problems, mut warnings } =
-            report;
+        let ParseReport {
+            unidentified,
+            decoys,
+            skipped,
+            left_out,
+            corrected_precursors,
+            problems,
+            mut warnings,
+        } = report;
         if upload.answer.replace.is_some() && saved.reading.provenance.replaces.is_none() {
             let why = match was_known {
                 true => "these files are this deposit already, and are still read alike",
@@ -121,6 +128,14 @@ impl Reader {
                 "nothing was replaced, since {why}. To take another deposit back, run `spectramesh withdraw`"
             ));
         }
+        let dropped = self.comparer.whole_runs.iter().any(|it| {
+            self.api.driver.query(|machine| machine.replacement_of(*it)) == Some(saved.number)
+        });
+        warnings.extend((dropped && !self.request.keeps_unidentified).then(|| {
+            "the deposit that it replaces had unidentified spectra, and this one has none. To keep \
+             them, repeat the command with --keep-unidentified (unidentified=keep)"
+                .to_owned()
+        }));
         let (context, doubts) = given_context::report(saved.context.as_ref(), &upload.context);
         warnings.extend(doubts);
         DepositReceipt {
@@ -128,6 +143,7 @@ impl Reader {
             deposit: saved.number,
             digest: library::hex(&saved.digest),
             spectra,
+            unidentified,
             decoys,
             skipped,
             left_out,

@@ -366,9 +366,11 @@ impl Effects {
     ) -> Result<(), Error> {
         let digests = Arc::new(HashSet::from_iter(digests));
         loop {
-            let digests = digests.clone();
-            if !self.storage.blocking(move |disk| disk.library.index().purge_step(&digests)).await?
-            {
+            let due = digests.clone();
+            if !self.storage.blocking(move |disk| disk.library.index().purge_step(&due)).await? {
+                self.storage
+                    .in_background(move |disk| disk.library.purge_unidentified(&digests))
+                    .await?;
                 return self.storage.blocking(|disk| disk.library.finish_erasing()).await;
             }
             progress.index().await;

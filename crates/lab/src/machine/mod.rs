@@ -446,6 +446,10 @@ impl LabMachine {
         self.services.refuse_replacing()
     }
 
+    pub fn record_by_number(&self, number: u32) -> Option<&directory::RecordedDeposit> {
+        self.services.inventory.ledger().record(number)
+    }
+
     /// See `Chains::link_to`.
     pub fn link_to(
         &self,

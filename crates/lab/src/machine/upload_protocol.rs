@@ -143,6 +143,8 @@ pub struct Comparison {
     pub withdrawn: BTreeMap<Digest, Likeness>,
     /// Those of the held that have the upload's name, if it has `replace=known`.
     pub namesakes: Vec<Digest>,
+    /// Those of the held that have unidentified spectra, or all if the upload keeps its own.
+    pub whole_runs: Vec<Digest>,
     /// Withdrawn deposits whose hashes no node has.
     pub without_hashes: Vec<Digest>,
     /// A curator wants no more questions about these.

@@ -153,6 +153,7 @@ impl Answerer {
         let for_notices = sender.clone();
         let context = JobContext {
             snapshot: searchable.snapshot,
+            unidentified: lab.driver.storage().library.unidentified().clone(),
             contexts: searchable.contexts,
             months: searchable.months,
             retired: searchable.retired,

@@ -7,11 +7,11 @@
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use serde::{Deserialize, Serialize};
-use spectra::{Bins, Entry, Provenance, Revision};
+use spectra::{Bins, Provenance, Revision, TracedEntry};
 
 use super::block::{self, BlockEncoder};
 use crate::drafts::TempFile;
-use crate::format::{VERSION, version_for};
+use crate::format::{VERSION, WITH_PROVENANCE, WITH_TRACES};
 use crate::{Damage, Digest, EntriesDigest, Error};
 
 pub const MAGIC: &[u8] = b"SpectraMesh deposit";
@@ -26,13 +26,18 @@ pub const MANIFEST: u8 = b'M';
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub name: String,
+    /// With the unidentified ones.
     pub spectra: u64,
+    /// Those of the identified ones.
     pub bins: Bins,
     /// Deposits that are found unrecorded at boot are recorded in this order.
     pub order: u32,
     /// It follows the other fields. Before format 3, the format stood for it.
     #[serde(skip)]
     pub provenance: Provenance,
+    /// From format 4 on, it follows the provenance.
+    #[serde(skip)]
+    pub unidentified: u64,
 }
 
 fn checksum(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> [u8; 4] {
@@ -51,47 +56,54 @@ pub fn frame(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> Vec<u8> {
 pub struct DepositWriter {
     temp_file: TempFile,
     pub digest: Digest,
+    version: u8,
     frames: u64,
+    /// Of all entries, and of the unidentified ones.
+    pub counts: [u64; 2],
     block: BlockEncoder,
     entries: EntriesDigest,
 }
 
 impl DepositWriter {
-    pub fn new(
-        temp_file: TempFile,
-        digest: Digest,
-        revision: Revision,
-    ) -> io::Result<DepositWriter> {
-        DepositWriter::of_version(temp_file, digest, version_for(revision))
-    }
-
     pub fn of_version(
         temp_file: TempFile,
         digest: Digest,
         version: u8,
     ) -> io::Result<DepositWriter> {
-        let (block, entries) = Default::default();
-        let mut writer = DepositWriter { temp_file, digest, frames: 0, block, entries };
+        let (frames, counts, block, entries) = Default::default();
+        let mut writer =
+            DepositWriter { temp_file, digest, version, frames, counts, block, entries };
         writer.write_frame(HEADER, &[MAGIC, &[version]].concat())?;
         Ok(writer)
     }
 
-    pub fn push(&mut self, entry: &Entry) -> io::Result<()> {
-        self.block.push(entry);
-        self.entries.push(entry);
-        if self.block.is_full() { self.write_block() } else { Ok(()) }
+    pub fn push(&mut self, traced: &TracedEntry) -> Result<(), Error> {
+        if !block::admits(self.version, traced) {
+            return Err(Error::Inadmissible(traced.entry.index()));
+        }
+        self.block.push(self.version, traced);
+        self.entries.push(&traced.entry);
+        self.counts[0] += 1;
+        self.counts[1] += u64::from(traced.entry.identified().is_none());
+        if self.block.is_full() { Ok(self.write_block()?) } else { Ok(()) }
     }
 
-    /// Gives the manifest the digest of the entries.
-    pub fn finish(mut self, manifest: &mut Manifest) -> io::Result<TempFile> {
+    /// The `given` one, with the digest of the entries so far if its revision has one.
+    pub fn provenance(&self, given: Provenance) -> Provenance {
+        match given.revision.has_digests() {
+            true => Provenance { entries: Some(self.entries.finish()), ..given },
+            false => given,
+        }
+    }
+
+    pub fn finish(mut self, manifest: &Manifest) -> io::Result<TempFile> {
         if !self.block.is_empty() {
             self.write_block()?;
         }
-        let encoded = if manifest.provenance.revision.has_digests() {
-            manifest.provenance.entries = Some(std::mem::take(&mut self.entries).finish());
-            postcard::to_stdvec(&(&manifest, manifest.provenance))
-        } else {
-            postcard::to_stdvec(manifest)
+        let encoded = match self.version {
+            ..WITH_PROVENANCE => postcard::to_stdvec(manifest),
+            WITH_PROVENANCE => postcard::to_stdvec(&(manifest, manifest.provenance)),
+            _ => postcard::to_stdvec(&(manifest, manifest.provenance, manifest.unidentified)),
         };
         self.write_frame(MANIFEST, &encoded.map_err(io::Error::other)?)?;
         Ok(self.temp_file)
@@ -111,26 +123,51 @@ impl DepositWriter {
 
 /// Checks every checksum, without decoding the entries.
 pub fn verify(file: impl Read, digest: &Digest) -> Result<Manifest, Error> {
-    read_blocks(file, digest, |_| Some(()))
+    read_blocks(file, digest, |_, _| Some(()))
 }
 
 /// Visits the entries in order. Those visited before an error are to be thrown away.
 pub fn replay(
     file: impl Read,
     digest: &Digest,
-    mut visit: impl FnMut(&Entry),
+    mut visit: impl FnMut(&TracedEntry),
 ) -> Result<Manifest, Error> {
-    let mut spectra = 0;
-    let manifest = read_blocks(file, digest, |block| {
-        block::decode(block, &mut visit).map(|entries| spectra += u64::from(entries))
+    let (mut spectra, mut unidentified) = (0, 0);
+    let manifest = read_blocks(file, digest, |version, block| {
+        let entries = block::decode(version, block, |traced| {
+            unidentified += u64::from(traced.entry.identified().is_none());
+            visit(traced);
+        });
+        entries.map(|entries| spectra += u64::from(entries))
     })?;
-    if spectra == manifest.spectra { Ok(manifest) } else { Err(Damage::Corrupt.into()) }
+    let is_whole = (spectra, unidentified) == (manifest.spectra, manifest.unidentified);
+    if is_whole { Ok(manifest) } else { Err(Damage::Corrupt.into()) }
+}
+
+/// Visits the entry with this index, if there is one. Indexes rise, so only one block is decoded.
+pub fn find(
+    file: impl Read,
+    digest: &Digest,
+    index: u32,
+    mut visit: impl FnMut(&TracedEntry),
+) -> Result<Manifest, Error> {
+    let mut last = None;
+    let manifest = read_blocks(file, digest, |version, block| {
+        let begins_in_time = block::first_index(block)? <= index;
+        last = if begins_in_time { Some((version, block.to_vec())) } else { last.take() };
+        Some(())
+    })?;
+    if let Some((version, block)) = last {
+        let visit = |it: &TracedEntry| _ = (it.entry.index() == index).then(|| visit(it));
+        block::decode(version, &block, visit).ok_or(Damage::Corrupt)?;
+    }
+    Ok(manifest)
 }
 
 fn read_blocks(
     file: impl Read,
     digest: &Digest,
-    mut visit: impl FnMut(&[u8]) -> Option<()>,
+    mut visit: impl FnMut(u8, &[u8]) -> Option<()>,
 ) -> Result<Manifest, Error> {
     let mut file = BufReader::new(file);
     let version = read_header(&mut file, digest)?;
@@ -138,7 +175,7 @@ fn read_blocks(
     let mut place = 1;
     loop {
         match read_frame(&mut file, digest, place, &mut payload)? {
-            BLOCK => visit(&payload).ok_or(Damage::Corrupt)?,
+            BLOCK => visit(version, &payload).ok_or(Damage::Corrupt)?,
             MANIFEST if file.read(&mut [0])? == 0 => return manifest_in(&payload, version),
             _ => return Err(Damage::Corrupt.into()),
         }
@@ -148,11 +185,13 @@ fn read_blocks(
 
 fn manifest_in(payload: &[u8], version: u8) -> Result<Manifest, Error> {
     let (manifest, rest) = postcard::take_from_bytes(payload).map_err(|_| Damage::Corrupt)?;
-    let provenance = match version {
-        VERSION => postcard::from_bytes(rest).map_err(|_| Damage::Corrupt)?,
-        _ => Provenance::of(Revision(version.into())),
+    let rest = match version {
+        WITH_TRACES.. => postcard::from_bytes(rest),
+        WITH_PROVENANCE => postcard::from_bytes(rest).map(|provenance| (provenance, 0)),
+        _ => Ok((Provenance::of(Revision(version.into())), 0)),
     };
-    Ok(Manifest { provenance, ..manifest })
+    let (provenance, unidentified) = rest.map_err(|_| Damage::Corrupt)?;
+    Ok(Manifest { provenance, unidentified, ..manifest })
 }
 
 /// Skips the blocks, and so does not show that they are sound.

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
-use spectra::{Entry, Provenance};
+use spectra::{Provenance, TracedEntry};
 
 use crate::disk::Disk;
 use crate::drafts::{Drafts, TempFile};
@@ -291,14 +291,32 @@ impl Log {
         })
     }
 
-    pub fn replay(&self, digest: &Digest, visit: impl FnMut(&Entry)) -> Result<Manifest, Error> {
+    pub fn replay(
+        &self,
+        digest: &Digest,
+        visit: impl FnMut(&TracedEntry),
+    ) -> Result<Manifest, Error> {
         self.read(digest, |source| file::replay(source, digest, visit))
     }
 
+    pub fn find(
+        &self,
+        digest: &Digest,
+        index: u32,
+    ) -> Result<(Manifest, Option<TracedEntry>), Error> {
+        let mut found = None;
+        let keep = |entry: &TracedEntry| found = Some(entry.clone());
+        let manifest = self.read(digest, |source| file::find(source, digest, index, keep))?;
+        Ok((manifest, found))
+    }
+
     /// Only the manifest is read. Any other fault shows when the whole file is.
+    pub fn manifest_of(&self, digest: &Digest) -> Option<Manifest> {
+        file::read_manifest(File::open(self.path(digest)).ok()?, digest).ok()
+    }
+
     pub fn reading_of(&self, digest: &Digest) -> Option<Provenance> {
-        let source = File::open(self.path(digest)).ok()?;
-        Some(file::read_manifest(source, digest).ok()?.provenance)
+        Some(self.manifest_of(digest)?.provenance)
     }
 
     pub fn has_other_reading(&self, digest: &Digest, than: Provenance) -> bool {

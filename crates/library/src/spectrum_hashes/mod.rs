@@ -11,7 +11,7 @@ mod tests;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use spectra::{Entry, Spectrum};
+use spectra::{DepositEntry, Spectrum};
 
 pub use self::index::{HashIndex, Likeness, ReadingKey};
 use crate::Digest;
@@ -42,8 +42,8 @@ const POSITIONS: usize = 2;
 pub struct SpectrumHashes([Vec<u64>; 3]);
 
 impl SpectrumHashes {
-    pub fn push(&mut self, entry: &Entry) {
-        let hashes = hashes_of(&entry.spectrum, &entry.peptide);
+    pub fn push(&mut self, entry: &DepositEntry) {
+        let hashes = hashes_of(entry.spectrum(), entry.identified().map_or("", |it| &it.peptide));
         hashes.into_iter().flatten().for_each(|(kind, hash)| self.0[kind].push(hash));
     }
 

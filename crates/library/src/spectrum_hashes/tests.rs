@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use spectra::Entry;
+
 use super::*;
 
 /// From 0 to 1, and always the same for one seed.
@@ -33,7 +35,7 @@ fn changed(mut entries: Vec<Entry>, change: impl Fn(&mut Spectrum)) -> Vec<Entry
 
 fn hashes(entries: &[Entry]) -> SpectrumHashes {
     let mut hashes = SpectrumHashes::default();
-    entries.iter().for_each(|entry| hashes.push(entry));
+    entries.iter().for_each(|entry| hashes.push(&DepositEntry::Identified(entry.clone())));
     hashes
 }
 

@@ -73,10 +73,10 @@ fn every_check_finds_rot_on_the_disk_while_the_cache_has_a_good_copy() {
 fn a_later_format_is_told_from_corruption() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
-    let mut manifest = stage(&library, 1, 1).unwrap();
+    let manifest = stage(&library, 1, 1).unwrap();
     let later = crate::format::VERSION + 1;
     let writer = DepositWriter::of_version(library.temp_file().unwrap(), digest(1), later).unwrap();
-    let temp_file = writer.finish(&mut manifest).unwrap();
+    let temp_file = writer.finish(&manifest).unwrap();
     let path = folder.path().join("log").join(hex(&digest(1)) + ".deposit");
     std::io::copy(&mut temp_file.read().unwrap(), &mut fs::File::create(path).unwrap()).unwrap();
     assert!(matches!(library.verify(&digest(1)), Err(Error::Version(version)) if version == later));
@@ -106,20 +106,22 @@ proptest! {
     fn a_mangled_block_yields_only_admissible_entries(
         changes in vec((any::<Index>(), any::<u8>()), 1..6),
         cut in proptest::option::weighted(0.2, any::<Index>()),
+        version in 3..=4u8,
     ) {
-        let mut encoder = BlockEncoder::default();
-        entries(1, 4).iter().for_each(|entry| encoder.push(entry));
+        let (mut encoder, mut all) = (BlockEncoder::default(), super::unidentified::mixed(1, 10));
+        all.retain(|entry| block::admits(version, entry));
+        all.iter().for_each(|entry| encoder.push(version, entry));
         let mut bytes = encoder.take().unwrap();
         for (place, byte) in changes {
             *place.get_mut(&mut bytes) = byte;
         }
         bytes.truncate(cut.map_or(usize::MAX, |cut| cut.index(bytes.len())));
-        block::decode(&bytes, |entry| assert!(block::admits(entry)));
+        block::decode(version, &bytes, |entry| assert!(block::admits(version, entry)));
     }
 
     #[test]
-    fn random_bytes_are_no_deposit(bytes in vec(any::<u8>(), 0..200)) {
-        block::decode(&bytes, |entry| assert!(block::admits(entry)));
+    fn random_bytes_are_no_deposit(bytes in vec(any::<u8>(), 0..200), version in 3..=4u8) {
+        block::decode(version, &bytes, |entry| assert!(block::admits(version, entry)));
         prop_assert!(file::replay(&bytes[..], &digest(1), |_| ()).is_err());
     }
 }

@@ -237,7 +237,8 @@ fn a_log_of_the_first_format_is_still_read() {
 
     let library = Library::open(folder.path()).unwrap();
     let (digest, mut entries) = (library.digests()[0], Vec::new());
-    let manifest = library.replay(&digest, |entry| entries.push(entry.clone())).unwrap();
+    let manifest =
+        library.replay(&digest, |it| entries.extend(it.entry.identified().cloned())).unwrap();
     let spectrum = Spectrum {
         precursor_mz: 582.3189,
         charge: Some(2),

@@ -5,6 +5,7 @@ mod corruption;
 mod crashes;
 mod deposits;
 mod simulated_disk;
+mod unidentified;
 
 use std::convert::Infallible;
 
@@ -48,7 +49,7 @@ fn stage(library: &Library, seed: u8, count: u32) -> Result<Manifest, Error> {
 
 fn replayed(library: &Library, seed: u8) -> Result<Vec<Entry>, Error> {
     let mut entries = Vec::new();
-    library.replay(&digest(seed), |entry| entries.push(entry.clone()))?;
+    library.replay(&digest(seed), |it| entries.extend(it.entry.identified().cloned()))?;
     Ok(entries)
 }
 

@@ -93,7 +93,7 @@ pub(super) async fn search(
         work,
         ..BatchParams::default()
     };
-    check_level(&params, gateway.endpoint.level().in_force())?;
+    check_level(&params, gateway)?;
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = keeps_all && selection == Selection::default();
     let pinning = Pinning::new(params, packed, selection, cut_off, Instant::now());
@@ -134,9 +134,19 @@ fn is_nameless(label: &[u8]) -> bool {
 }
 
 /// Until the level has risen, an aggregator on the way may not know a new option.
-fn check_level(params: &BatchParams, level: u16) -> Result<(), Problem> {
+fn check_level(params: &BatchParams, gateway: &Gateway) -> Result<(), Problem> {
+    let level = gateway.endpoint.level().in_force();
+    // A read of the directory brings the level, which an empty or old disk lacks.
+    let may_lag = |needed| {
+        !gateway.directory_cache.read().is_fresh() || gateway.endpoint.level().heard() >= needed
+    };
     match params.level().filter(|needed| *needed > level) {
         None => Ok(()),
+        Some(needed) if may_lag(needed) => Err(Problem::unavailable(format!(
+            "an option of this search needs level {needed}, and this gateway cannot tell yet \
+             whether the mesh has that; try again or use another gateway"
+        ))
+        .because(api::Refusal::Directory)),
         Some(needed) => Err(Problem::bad_request(format!(
             "an option of this search needs level {needed}, and the mesh is at level {level}; leave \
              it out, or ask the mesh's administrator to finish the upgrade"

@@ -35,7 +35,7 @@ pub(super) fn rate(options: &Options, scratch: &Path) -> Result<f64> {
         let items = formats::read_library(&file[..], "generated.mgf")?;
         let entries = items.filter_map(|item| match item {
             Ok(LibraryItem::Entry(entry)) => Some(Ok(entry)),
-            Ok(LibraryItem::Decoy { .. }) => None,
+            Ok(_) => None,
             Err(problem) => Some(Err(anyhow!("{problem}"))),
         });
         library.stage("generated.mgf", digest, entries)??;

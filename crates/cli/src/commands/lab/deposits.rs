@@ -23,11 +23,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{}", serde_json::to_string(&list)?);
         return Ok(ExitCode::SUCCESS);
     }
-    println!("deposit     spectra  digest        name");
+    println!("deposit     spectra  digest        month    name");
     for DepositRecord {
         deposit,
         name,
         spectra,
+        unidentified,
+        deposited,
         digest,
         retired,
         withdrawn,
@@ -44,7 +46,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             None => String::new(),
         };
         let name = if name.is_empty() && !withdrawn { "(name unknown)" } else { name };
-        println!("{deposit:7}  {spectra:10}  {digest:12.12}  {}{remark}", printable(name));
+        let unidentified = unidentified.filter(|&count| count > 0 && !retired);
+        let unidentified =
+            unidentified.map(|it| format!("  ({it} unidentified)")).unwrap_or_default();
+        let (month, name) = (printable(deposited.as_deref().unwrap_or("unknown")), printable(name));
+        println!(
+            "{deposit:7}  {spectra:10}  {digest:12.12}  {month:7}  {name}{unidentified}{remark}"
+        );
     }
     let live = list.deposits.iter().filter(|record| !record.retired);
     let spectra: u64 = live.clone().map(|record| record.spectra).sum();

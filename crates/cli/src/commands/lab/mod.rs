@@ -4,6 +4,7 @@ pub mod approve;
 pub mod deposit_context;
 pub mod deposits;
 pub mod doctor;
+pub mod entry;
 pub mod log;
 mod namesake_runs;
 pub mod settle;
@@ -15,6 +16,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// List a lab's deposits.
     Deposits(deposits::Arguments),
+    /// Show the run and the scan of a hit or a sighting.
+    Entry(entry::Arguments),
     /// Show or correct the contexts of a lab's deposits: organism, tissue, place, time and more.
     Context(Box<deposit_context::Arguments>),
     /// List who searched a lab.
@@ -38,6 +41,7 @@ impl Command {
             Self::Deposits(arguments) => deposits::run(arguments),
             Self::Context(arguments) => deposit_context::run(*arguments),
             Self::Doctor(arguments) => doctor::run(arguments),
+            Self::Entry(arguments) => entry::run(arguments),
             Self::Log(arguments) => log::run(arguments),
             Self::Settle(arguments) => settle::run(arguments),
             Self::Watch(arguments) => watch::run(*arguments),

@@ -58,7 +58,7 @@ pub fn judge_copies(
         return Verdict::Refuse(Objection::AfterAnother);
     }
     let (mut same, mut possible) = judge.suspects();
-    let old_conversion = judge.old_conversion(&same);
+    let old_conversion = judge.old_conversion(&same).or_else(|| judge.labelled_otherwise(&same));
     let replaced = match (reread, answer.replace) {
         (None, Some(Replace::Deposit(number))) => match judge.named(number) {
             Ok(record) => Some(record.digest),
@@ -201,6 +201,17 @@ impl Judge<'_> {
             && self.is_of_020(&digest)
             && self.comparison.namesakes.contains(&digest);
         is_proved.then_some(digest)
+    }
+
+    /// The one live deposit of this very run, if that or the upload has unidentified spectra. So
+    /// `--replace` needs no number to add labels.
+    fn labelled_otherwise(&self, same: &[Suspect]) -> Option<Digest> {
+        let mut runs = same.iter().filter(|it| {
+            (it.standing, it.likeness) == (Standing::Live, Some(Likeness::Scans))
+                && self.comparison.whole_runs.contains(&it.digest)
+                && self.is_of_same_file(&it.digest)
+        });
+        runs.next().filter(|_| runs.next().is_none()).map(|it| it.digest)
     }
 
     /// A mistyped number must withdraw nothing.

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use context::ContextTable;
-use index::{Bar, IndexQuery, Scope, Searcher, Snapshot};
+use index::{Bar, DiskIndex, IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
 use search::{
     Hits, InboundLimit, MixedHits, Reason, Reply, Request, Retirements, Up, Work, relative_cost,
@@ -38,6 +38,8 @@ pub type Notices = Arc<dyn Fn(&[Up]) + Send + Sync>;
 #[derive(Clone)]
 pub struct JobContext {
     pub snapshot: Arc<Snapshot>,
+    /// The snapshot says which deposits it must have.
+    pub unidentified: Arc<DiskIndex>,
     /// A pin says how many of them to leave out.
     pub retired: Retirements,
     pub contexts: Arc<ContextTable>,
@@ -93,6 +95,8 @@ struct Progress {
     found: Vec<MixedHits>,
     /// Or else their sightings.
     tallies: Vec<sightings::Tally>,
+    /// Why a part has none.
+    failure: Option<Reason>,
     /// The requests of which an entry was not searched in time.
     too_late: BTreeSet<u32>,
     /// Only a costly job that was queued has this.
@@ -207,8 +211,13 @@ impl SearchJob {
         self.part_from(0).end == self.entry_count
     }
 
-    /// The pairs of an entry and a spectrum that the widest search would score.
+    /// The pairs of an entry and a spectrum that the widest search would score. A job that may
+    /// wait for the disk counts as unbounded.
     pub fn most_candidates(&self) -> u64 {
+        let is_sighting = matches!(self.requests[0].params.work, Work::Sightings(_));
+        if is_sighting && self.context.snapshot.unidentified() > 0 {
+            return u64::MAX;
+        }
         self.entry_count as u64 * self.context.snapshot.spectra()
     }
 
@@ -267,7 +276,7 @@ impl SearchJob {
                 return Err(Unfinished::OutOfTime);
             }
             let has_left_out_none = owners.len() == part.len();
-            self.keep_tallies(part, found.ok().filter(|_| has_left_out_none));
+            self.keep_tallies(part, if has_left_out_none { found } else { Err(Reason::Deadline) });
             return Ok(());
         }
         if self.requests[0].params.work.is_lookup() {

@@ -4,9 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use index::{IndexQuery, Scope, Searcher, Stopped};
+use index::{DiskMatch, DiskSearchError, IndexQuery, Scope, Searcher};
 use search::{ByContext, ContextShare, Count, Reason, SCORE_STEP, Sighting, SightingOptions};
-use spectra::HitRef;
 
 use super::{Progress, SearchJob};
 
@@ -26,13 +25,14 @@ impl Tally {
         Tally { entry, spectra, deposits, best, peptide }
     }
 
-    fn add(&mut self, hit: HitRef<'_>) {
-        let rank = (Reverse(hit.score), hit.deposit, hit.index);
+    fn add(&mut self, score: u32, (deposit, index): (u32, u32), peptide: Option<&[u8]>) {
+        let rank = (Reverse(score), deposit, index);
         if self.spectra == 0 || rank < self.best {
-            (self.best, self.peptide) = (rank, Some(String::from_utf8_lossy(hit.peptide).into()));
+            (self.best, self.peptide) =
+                (rank, peptide.map(|it| String::from_utf8_lossy(it).into()));
         }
         self.spectra += 1;
-        self.deposits.insert(hit.deposit);
+        self.deposits.insert(deposit);
     }
 }
 
@@ -45,33 +45,51 @@ impl SearchJob {
         entries: &[IndexQuery<'_>],
         numbers: impl Iterator<Item = u8>,
         keep_going: &mut dyn FnMut() -> bool,
-    ) -> Result<Vec<Tally>, Stopped> {
+    ) -> Result<Vec<Tally>, Reason> {
         let mut tallies = Vec::from_iter(numbers.map(Tally::new));
         let (snapshot, options) = (&self.context.snapshot, self.options());
-        searcher.all_matches(snapshot, scope, options, entries, keep_going, |place, hit| {
-            if hit.matched_peaks >= own.min_matched_peaks {
-                tallies[place].add(hit);
-            }
-        })?;
+        let reason = |error| match error {
+            DiskSearchError::Stopped => Reason::Deadline,
+            DiskSearchError::Lacking => Reason::Behind,
+        };
+        let deposits = snapshot.deposits_with_unidentified().filter(|it| scope.holds(it.1));
+        let unidentified = self.context.unidentified.scope(deposits).map_err(reason)?;
+        for (entry, tally) in entries.iter().zip(&mut tallies) {
+            let count = |DiskMatch { deposit, index, found }| {
+                if found.matched_peaks >= own.min_matched_peaks {
+                    tally.add(found.millionths, (deposit, index), None);
+                }
+            };
+            unidentified
+                .all_matches(options, &entry.query.unpack(), keep_going, count)
+                .map_err(reason)?;
+        }
+        searcher
+            .all_matches(snapshot, scope, options, entries, keep_going, |place, hit| {
+                if hit.matched_peaks >= own.min_matched_peaks {
+                    tallies[place].add(hit.score, (hit.deposit, hit.index), Some(hit.peptide));
+                }
+            })
+            .map_err(|_| Reason::Deadline)?;
         tallies.retain(|tally| tally.spectra > 0);
         Ok(tallies)
     }
 
-    /// Takes in what a `part` has found, unless it was too late, and replies after the last part.
-    pub(super) fn keep_tallies(&self, part: Range<usize>, found: Option<Vec<Tally>>) {
+    /// Takes in what a `part` has found, unless it has failed, and replies after the last part.
+    pub(super) fn keep_tallies(&self, part: Range<usize>, found: Result<Vec<Tally>, Reason>) {
         let mut progress = self.progress.lock();
-        progress.too_late.extend(found.is_none().then_some(0));
+        progress.failure = progress.failure.or(found.as_ref().err().copied());
         progress.tallies.extend(found.into_iter().flatten());
         progress.entries_done += part.len();
         if progress.entries_done < self.entry_count {
             return;
         }
-        let Progress { tallies, too_late, .. } = &mut *progress;
-        let tallies = too_late.is_empty().then(|| std::mem::take(tallies));
+        let Progress { tallies, failure, .. } = &mut *progress;
+        let tallies = failure.map_or_else(|| Ok(std::mem::take(tallies)), Err);
         drop(progress);
         match tallies {
-            Some(tallies) => self.reply_with_count(self.count_of(tallies)),
-            None => self.refuse(Reason::Deadline),
+            Ok(tallies) => self.reply_with_count(self.count_of(tallies)),
+            Err(reason) => self.refuse(reason),
         }
     }
 

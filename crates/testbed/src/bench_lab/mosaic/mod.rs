@@ -207,7 +207,7 @@ fn build(options: &Options, dir: &Path, ranges: &NarrowRanges) -> Result<Arc<Sna
             (sorter, count)
         };
         let (sorters, counts): (_, Vec<u64>) = (1..=LABS).into_par_iter().map(fill).unzip();
-        let deposit = (1, fill::digest(1), Default::default(), counts.iter().sum());
+        let deposit = (1, fill::digest(1), Default::default(), [counts.iter().sum(), 0]);
         bulk.install(sorters, &[deposit], threads)?;
     }
     Ok(index.snapshot())

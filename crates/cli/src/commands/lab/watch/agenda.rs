@@ -27,6 +27,11 @@ impl Agenda {
         plan
     }
 
+    /// Whether a step that has failed waits to be taken again.
+    pub fn has_failures(&self) -> bool {
+        self.failed.keys().any(|step| !self.done.contains(step))
+    }
+
     pub fn finish(&mut self, step: Step) {
         self.done.insert(step);
     }

@@ -30,6 +30,9 @@ const TABLE_ENDINGS: [&str; 11] = [
     ".pout",
 ];
 
+/// Of the vendors' files and folders.
+const RAW_ENDINGS: [&str; 5] = [".raw", ".d", ".wiff", ".wiff2", ".lcd"];
+
 /// How long a file that could not be read is left alone.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(5);
 
@@ -51,6 +54,25 @@ impl Stamp {
             modified: (file.mtime(), file.mtime_nsec()),
             changed: (file.ctime(), file.ctime_nsec()),
         })
+    }
+}
+
+impl Stamp {
+    /// That of all the files in a vendor's folder together, or of a file and SCIEX's `.scan` beside it.
+    fn of_raw_data(path: &Path) -> Stamp {
+        let parts =
+            path.read_dir().into_iter().flatten().flatten().map(|part| match part.file_type() {
+                Ok(kind) if kind.is_dir() => Stamp::of_raw_data(&part.path()),
+                _ => Stamp::of(&part.path()),
+            });
+        parts.chain([Stamp::of(&path.with_extension("wiff.scan"))]).fold(
+            Stamp::of(path),
+            |all, one| Stamp {
+                length: all.length + one.length,
+                modified: all.modified.max(one.modified),
+                changed: all.changed.max(one.changed),
+            },
+        )
     }
 }
 
@@ -76,6 +98,10 @@ pub struct File {
 
 pub struct Folder {
     pub files: BTreeMap<PathBuf, File>,
+    /// A second folder, whose files count as this one's.
+    pub output: Option<PathBuf>,
+    /// A vendor's folder must have settled too.
+    pub converts: bool,
     settle: Duration,
     rules: TableRules,
 }
@@ -87,19 +113,35 @@ impl Folder {
     }
 
     pub fn with_rules(settle: Duration, rules: TableRules) -> Self {
-        Self { files: BTreeMap::new(), settle, rules }
+        Self { files: BTreeMap::new(), output: None, converts: false, settle, rules }
     }
 
-    pub fn is_prefiltered(&self) -> bool {
-        self.rules.max_q.is_none()
+    pub fn stamp_of(&self, path: &Path) -> Stamp {
+        match self.converts && is_named_like_raw_data(path) {
+            true => Stamp::of_raw_data(path),
+            false => Stamp::of(path),
+        }
+    }
+
+    pub fn has_settled(&self) -> bool {
+        !self.files.values().any(|file| matches!(file.content, Content::Unsettled))
+    }
+
+    pub fn unreadable(&self) -> usize {
+        self.files.values().filter(|file| matches!(file.content, Content::Unreadable(_))).count()
+    }
+
+    pub fn rules(&self) -> &TableRules {
+        &self.rules
     }
 
     pub fn look(&mut self, folder: &Path, now: Instant) -> io::Result<()> {
         let mut stamps = BTreeMap::new();
-        for entry in folder.read_dir()? {
+        let made = self.output.as_deref().map(Path::read_dir).transpose()?;
+        for entry in folder.read_dir()?.chain(made.into_iter().flatten()) {
             let path = entry?.path();
             if !plain_name(&path).starts_with(FILE_PREFIX) {
-                stamps.insert(path.clone(), Stamp::of(&path));
+                stamps.insert(path.clone(), self.stamp_of(&path));
             }
         }
         self.files.retain(|path, file| stamps.get(path) == Some(&file.stamp));
@@ -138,6 +180,10 @@ fn has_ending(path: &Path, endings: &[&str]) -> bool {
 
 pub fn is_named_like_spectra(path: &Path) -> bool {
     has_ending(path, &SPECTRA_ENDINGS)
+}
+
+pub fn is_named_like_raw_data(path: &Path) -> bool {
+    has_ending(path, &RAW_ENDINGS)
 }
 
 pub fn is_named_like_a_table(path: &Path) -> bool {

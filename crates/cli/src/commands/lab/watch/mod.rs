@@ -3,6 +3,7 @@
 //! It polls, because instruments write to network shares, where change notices are not reliable.
 
 mod agenda;
+mod dry_run;
 mod fingerprint;
 mod folder;
 mod marks;
@@ -12,6 +13,7 @@ mod rule;
 mod sending;
 mod sheet;
 mod state;
+mod tools;
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
@@ -34,6 +36,7 @@ use self::sending::{Failure, Outcome};
 use self::sheet::Sheet;
 pub use self::state::FILE_PREFIX;
 use self::state::State;
+use self::tools::{Job, Tool, ToolFlags, Tools};
 use crate::depositor::{LabChoice, Selection, describe};
 use crate::output::{say, warn};
 
@@ -48,7 +51,8 @@ const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Its MGF, MSP, sptxt, mzSpecLib and blib libraries are deposited. So is each mzML, mzXML or
-    /// MGF run that has a search engine's identifications beside it. Every other file is named.
+    /// MGF run that has a search engine's identifications beside it, and with
+    /// --keep-unidentified each run at once, until its identifications come. Every other file is named.
     folder: PathBuf,
     /// For how long a file must stay unchanged before it counts as finished.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
@@ -57,6 +61,14 @@ pub struct Arguments {
     /// `lab approve` is kept beside it.
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
+    /// Stop once every file has been dealt with. The exit code is 1 if any has failed or is held.
+    #[arg(long)]
+    once: bool,
+    /// Say what would become of each file, and count the spectra. No command is run, and nothing is changed.
+    #[arg(long, conflicts_with = "once")]
+    dry_run: bool,
+    #[command(flatten)]
+    tools: ToolFlags,
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -64,12 +76,27 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { folder: path, settle, state, selection, lab } = arguments;
+    let Arguments { folder: path, settle, state, once, dry_run, tools, selection, lab } = arguments;
     let rules = selection.table_rules()?;
     selection.context.read()?;
     let (runtime, lab) = lab.connect()?;
-    let name = printable(&runtime.block_on(await_lab(&lab))?.lab).into_owned();
-    let mut folder = Folder::with_rules(Duration::from_secs(settle), rules);
+    let list = match once || dry_run {
+        true => runtime.block_on(lab.deposits())?,
+        false => runtime.block_on(await_lab(&lab))?,
+    };
+    let name = printable(&list.lab).into_owned();
+    let mut folder =
+        Folder::with_rules(Duration::from_secs(if dry_run { 0 } else { settle }), rules);
+    if let Some(output) = tools.output.as_ref().filter(|_| !dry_run) {
+        std::fs::create_dir_all(output)
+            .with_context(|| format!("cannot make {}", output.display()))?;
+    }
+    let is_another = |output: &PathBuf| {
+        output.exists() && output.canonicalize().ok() != path.canonicalize().ok()
+    };
+    folder.output = tools.output.clone().filter(is_another);
+    let mut tools = Tools::new(tools, &path);
+    folder.converts = tools.converts();
     let sheet =
         Sheet::new(selection.context.sdrf.clone(), Duration::from_secs(settle), Instant::now());
     let look = |folder: &mut Folder| {
@@ -78,13 +105,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .with_context(|| format!("cannot read {}", path.display()))
     };
     look(&mut folder)?;
+    if dry_run {
+        return Ok(dry_run::report(&folder, &mut tools, &selection, &list));
+    }
+    drop(list);
     let state = state.unwrap_or_else(|| path.join(format!("{FILE_PREFIX}{name}")));
     let (questions, state) = (Questions::open(&state)?, State::open(state)?);
     questions.save_held()?;
     say(format_args!("Watching {} for {name}. Stop with Ctrl-C.", path.display()));
 
     let (agenda, sources, hear_at) = (Agenda::default(), HashMap::new(), Instant::now());
-    let (awaits_sheet, refused) = Default::default();
+    let (awaits_sheet, refused, failures) = Default::default();
     let mut watcher = Watcher {
         runtime,
         lab,
@@ -97,18 +128,39 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         sheet,
         awaits_sheet,
         refused,
+        shows_progress: once || tools.are_given(),
+        tools,
+        name,
+        failures,
+    };
+    let complain = |error: anyhow::Error| match once {
+        true => Err(error),
+        false => {
+            warn(format_args!("error: {error:#}"));
+            Ok(())
+        }
     };
     loop {
-        let noted = watcher.take_note(&folder);
-        if noted.inspect_err(|error| warn(format_args!("error: {error:#}"))).is_err()
-            || watcher.follow_plan(&folder)
-        {
-            std::thread::sleep(POLL);
+        let progress = watcher.take_note(&folder).map(|()| watcher.follow_plan(&folder));
+        match progress.or_else(|error| complain(error).map(|()| Progress::Waits))? {
+            Progress::Done if once && folder.has_settled() => return Ok(watcher.sum_up(&folder)),
+            Progress::Done | Progress::Waits => std::thread::sleep(POLL),
+            Progress::Failed if once => return Ok(ExitCode::FAILURE),
+            Progress::Failed => std::thread::sleep(POLL),
+            Progress::GoesOn => {}
         }
-        if let Err(error) = look(&mut folder) {
-            warn(format_args!("error: {error:#}"));
-        }
+        look(&mut folder).or_else(complain)?;
     }
+}
+
+/// How far the plan of one look has been followed.
+enum Progress {
+    Done,
+    /// The plan has grown old.
+    GoesOn,
+    Waits,
+    /// The lab or a disk has, so the same step is taken again.
+    Failed,
 }
 
 /// After a power cut, the lab may well start later than this command. A wrong token still ends it.
@@ -139,6 +191,12 @@ struct Watcher {
     awaits_sheet: bool,
     /// These are tried again when the sheet changes, since it may have lacked their rows.
     refused: HashSet<PathBuf>,
+    tools: Tools,
+    /// The lab's.
+    name: String,
+    shows_progress: bool,
+    /// Of the tools.
+    failures: usize,
 }
 
 impl Watcher {
@@ -183,11 +241,14 @@ impl Watcher {
         Ok(())
     }
 
-    /// Returns whether to pause before the next look, which it need not if the plan has grown old.
-    fn follow_plan(&mut self, folder: &Folder) -> bool {
+    fn follow_plan(&mut self, folder: &Folder) -> Progress {
         let planned_at = Instant::now();
-        let plan = pairing::plan(&folder.files, &self.sources, folder.is_prefiltered());
-        for step in self.agenda.due(plan, planned_at) {
+        let mut plan = pairing::plan(&folder.files, &self.sources, folder.rules());
+        let jobs = self.tools.take_jobs(&mut plan, folder);
+        let due = self.agenda.due(plan, planned_at);
+        let mut deposits = due.iter().filter(|step| matches!(step, Step::Deposit(_))).count();
+        let planned_at = Instant::now();
+        for step in due {
             match &step {
                 Step::Leave { file, reason, .. } => {
                     self.questions.held.remove(&name_of(file));
@@ -201,22 +262,72 @@ impl Watcher {
                 }
                 Step::Deposit(candidate) => {
                     self.awaits_sheet = false;
-                    if !self.deposit(candidate) {
+                    self.show_progress(&jobs, deposits);
+                    deposits -= 1;
+                    if let Some(progress) = self.deposit(candidate) {
                         self.agenda.postpone(step, Instant::now());
-                        return true;
+                        return progress;
                     }
                 }
             }
             self.agenda.finish(step);
             if planned_at.elapsed() > POLL {
-                return false;
+                return Progress::GoesOn;
             }
         }
-        true
+        match jobs.first() {
+            Some(job) => {
+                self.show_progress(&jobs, deposits);
+                self.run_tool(job, folder);
+                Progress::GoesOn
+            }
+            None if deposits > 0 || self.agenda.has_failures() => Progress::Waits,
+            None => Progress::Done,
+        }
     }
 
-    /// Says how it went, and returns whether the candidate is dealt with.
-    fn deposit(&mut self, candidate: &Candidate) -> bool {
+    fn show_progress(&self, jobs: &[Job], deposits: usize) {
+        let searches = jobs.iter().filter(|job| job.tool == Tool::Search).count();
+        let conversions = jobs.len() - searches;
+        if self.shows_progress {
+            say(format_args!(
+                "[{conversions} to convert, {searches} to search, {deposits} to deposit]"
+            ));
+        }
+    }
+
+    fn run_tool(&mut self, job: &Job, folder: &Folder) {
+        let (doing, flag) = match job.tool {
+            Tool::Convert => ("Converting", "--convert"),
+            Tool::Search => ("Searching", "--search"),
+        };
+        let (began, file) = (Instant::now(), job.input.to_string_lossy());
+        say(format_args!("{doing} {}", printable(&file)));
+        match self.tools.run(job, folder, &self.name) {
+            Ok(made) => made.iter().for_each(|made| {
+                say(printable(&format!("  made {} in {:.1?}", made.display(), began.elapsed())));
+            }),
+            Err(error) => {
+                self.failures += 1;
+                warn(format_args!("error: {flag} has failed for {}: {error:#}", printable(&file)));
+            }
+        }
+    }
+
+    fn sum_up(&self, folder: &Folder) -> ExitCode {
+        let is_open =
+            |it: &&Question| self.questions.answer_to(&it.doubt) != Some(Answer::Declined);
+        let held = self.questions.held.values().filter(is_open).count();
+        let failed = self.failures + self.refused.len() + folder.unreadable();
+        say(format_args!(
+            "Done: {} files are deposited, {failed} have failed, and {held} are held.",
+            self.sources.len()
+        ));
+        if failed + held == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    }
+
+    /// Says how it went, and returns nothing if the candidate is dealt with.
+    fn deposit(&mut self, candidate: &Candidate) -> Option<Progress> {
         let Self { runtime, lab, selection, state, questions, sheet, .. } = self;
         let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
         let sending = sending::deposit(candidate, sheet, selection, lab, state, questions);
@@ -239,16 +350,16 @@ impl Watcher {
                 // The next look tries again, and says what is wrong.
                 let _ = questions.save_held();
                 say(printable(&news));
-                return true;
+                return None;
             }
             Ok(Outcome::Changed) if !spectra.exists() => {
                 say(printable(&format!(
                     "{file} is gone, so it is not sent any further. If the lab had all of it already, it \
                      is saved: look at `spectramesh lab deposits`, and withdraw it."
                 )));
-                return false;
+                return Some(Progress::Waits);
             }
-            Ok(Outcome::Changed) => return false,
+            Ok(Outcome::Changed) => return Some(Progress::Waits),
             Err(Failure::OfTheFile(error)) => {
                 self.refused.insert(spectra.clone());
                 warn(format_args!(
@@ -258,10 +369,10 @@ impl Watcher {
             }
             Err(Failure::Passing(error)) => {
                 warn(format_args!("error: {error:#}\n{file} will be tried again."));
-                return false;
+                return Some(Progress::Failed);
             }
         }
         questions.held.remove(&name_of(spectra));
-        true
+        None
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
-use formats::{Format, Summary};
+use formats::{Format, Summary, TableRules};
 
 use super::folder::{
     Content, File, Stamp, is_named_like_a_table, is_named_like_spectra, plain_name,
@@ -15,6 +15,8 @@ use super::marks::{Digest, run_of};
 const RUN_FORMATS: [Format; 3] = [Format::MzMl, Format::MzXml, Format::Mgf];
 /// What tools put between a run's name and their own ending.
 const AFTER_THE_RUN: [&str; 6] = [".", "_percolator", "_psm", "_msgfplus", "_edited.", "_target"];
+
+pub const NO_TABLE: &str = "no identifications of this run are here yet";
 
 /// What would make one deposit. A file that has changed is another candidate.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -52,12 +54,15 @@ pub enum Step {
 pub fn plan(
     files: &BTreeMap<PathBuf, File>,
     sources: &HashMap<String, Candidate>,
-    is_prefiltered: bool,
+    rules: &TableRules,
 ) -> Vec<Step> {
+    let (is_prefiltered, keeps_unidentified) =
+        (rules.max_q.is_none(), rules.peptides.keeps_unidentified);
     let mut runs = runs_without_tables(files);
     let latin_1_names = latin_1_names(&runs);
     let awaited_table = is_prefiltered.then(|| awaited_table(files)).flatten();
-    let mut plan = Plan { files, is_prefiltered, awaited_table, steps: Vec::new() };
+    let mut plan =
+        Plan { files, is_prefiltered, keeps_unidentified, awaited_table, steps: Vec::new() };
     for (path, file) in files {
         match &file.content {
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
@@ -215,6 +220,7 @@ fn missing_runs(summary: &Summary) -> String {
 struct Plan<'a> {
     files: &'a BTreeMap<PathBuf, File>,
     is_prefiltered: bool,
+    keeps_unidentified: bool,
     awaited_table: Option<&'a Path>,
     steps: Vec<Step>,
 }
@@ -250,8 +256,12 @@ impl Plan<'_> {
                 |path| used_table.is_some() && Some(path) == used_spectra && !is_new(path);
             for &(path, format) in run.spectra.iter().filter(|&&(path, _)| !is_done(path)) {
                 match format {
+                    _ if self.keeps_unidentified && path != spectra => {
+                        self.leave(path, format!("its run is taken from {}", spectra.display()));
+                    }
+                    _ if self.keeps_unidentified => self.deposit(path, None),
                     Format::Mgf => self.deposit(path, None),
-                    _ => self.leave(path, "no identifications of this run are here yet".into()),
+                    _ => self.leave(path, NO_TABLE.into()),
                 }
             }
             return Vec::new();
@@ -305,6 +315,7 @@ mod tests {
             .for_each(|(name, text)| std::fs::write(place.path().join(name), text).unwrap());
         let mut folder = Folder::new(Duration::ZERO, max_q);
         folder.look(place.path(), Instant::now()).unwrap();
+        let rules = folder.rules().clone();
         let by_name =
             folder.files.into_iter().map(|(path, file)| (path.file_name().unwrap().into(), file));
         let describe = |step| match step {
@@ -313,9 +324,8 @@ mod tests {
             }
             Step::Leave { file, .. } => format!("leave {}", file.display()),
         };
-        let mut steps = Vec::from_iter(
-            plan(&by_name.collect(), sources, max_q.is_none()).into_iter().map(describe),
-        );
+        let mut steps =
+            Vec::from_iter(plan(&by_name.collect(), sources, &rules).into_iter().map(describe));
         steps.sort();
         steps
     }
@@ -362,7 +372,7 @@ mod tests {
                 std::fs::write(place.path().join(name), text).unwrap();
             }
             folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
-            plan(&folder.files, &HashMap::new(), false).len()
+            plan(&folder.files, &HashMap::new(), folder.rules()).len()
         };
         steps_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
         assert_eq!([steps_at(10, &[("x.mgf", "BEGIN IONS\n")]), steps_at(20, &[])], [0, 2]);
@@ -376,7 +386,7 @@ mod tests {
         std::os::unix::fs::symlink("on a share that is away", place.path().join("x.mgf")).unwrap();
         let mut folder = Folder::new(Duration::ZERO, Some(0.01));
         folder.look(place.path(), Instant::now()).unwrap();
-        let steps = plan(&folder.files, &HashMap::new(), false);
+        let steps = plan(&folder.files, &HashMap::new(), folder.rules());
         assert!(matches!(steps[..], [Step::Leave { .. }, Step::Leave { .. }, Step::Leave { .. }]));
     }
 
@@ -411,7 +421,7 @@ mod tests {
         std::fs::write(place.path().join("all.tsv"), SAGE.replace("x.", "1µg.")).unwrap();
         let mut folder = Folder::new(Duration::ZERO, Some(0.01));
         folder.look(place.path(), Instant::now()).unwrap();
-        let steps = plan(&folder.files, &HashMap::new(), false);
+        let steps = plan(&folder.files, &HashMap::new(), folder.rules());
         assert!(matches!(&steps[..], [Step::Deposit(it)] if it.spectra == run), "{steps:?}");
     }
 
@@ -445,13 +455,14 @@ mod tests {
             [("psm.tsv", true, true), ("psm.tsv", false, false), ("y.tsv", true, false)]
         {
             let (place, start) = (tempfile::tempdir().unwrap(), Instant::now());
-            let mut folder = Folder::new(Duration::from_secs(10), None);
+            let mut folder =
+                Folder::new(Duration::from_secs(10), (!is_prefiltered).then_some(0.01));
             let mut deposits_at = |second, files: &[(&str, &str)]| {
                 for (name, text) in files {
                     std::fs::write(place.path().join(name), text).unwrap();
                 }
                 folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
-                let steps = plan(&folder.files, &HashMap::new(), is_prefiltered);
+                let steps = plan(&folder.files, &HashMap::new(), folder.rules());
                 steps.iter().any(|step| matches!(step, Step::Deposit(_)))
             };
             deposits_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);

@@ -61,6 +61,10 @@ pub async fn deposit(
     state.memory.note_peaks(&candidate.contents[0], peaks);
     marks.iter().for_each(|mark| _ = state.memory.link(&offer.digest, mark));
     let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
+    if let Some(reason) = list.refuses_unidentified.as_ref().filter(|_| selection.keep_unidentified)
+    {
+        return Err(Failure::Passing(anyhow::anyhow!("{}", client::printable(reason))));
+    }
     // The lab may have kept the watcher waiting.
     if !is_unchanged() {
         return Ok(Outcome::Changed);
@@ -74,7 +78,9 @@ pub async fn deposit(
     };
     let given = questions.answer_to(&doubt(Risk::MayBeGone));
     let (is_declined, waive) = (given == Some(Answer::Declined), given == Some(Answer::Waived));
-    let unsent = match judge(&offer, &state.memory, &list) {
+    let verdict = judge(&offer, &state.memory, &list);
+    let replace = (verdict == Verdict::AddLabels).then_some(api::Replace::Known);
+    let unsent = match verdict {
         Verdict::Withdrawn => {
             Some(Outcome::Left("its deposit was withdrawn, replaced or retired".into()))
         }
@@ -83,13 +89,15 @@ pub async fn deposit(
         ))),
         Verdict::Hold(risk, reason) => hold(risk, reason),
         // The question stays as it was asked, for an approval after all.
-        Verdict::Send if is_declined => match questions.held.get(&name_of(&candidate.spectra)) {
-            Some(it) if it.doubt.digest == digest => {
-                Some(Outcome::Held(it.doubt.clone(), it.reason.clone()))
+        Verdict::Send | Verdict::AddLabels if is_declined => {
+            match questions.held.get(&name_of(&candidate.spectra)) {
+                Some(it) if it.doubt.digest == digest => {
+                    Some(Outcome::Held(it.doubt.clone(), it.reason.clone()))
+                }
+                _ => hold(Risk::MayBeGone, "it was declined".into()),
             }
-            _ => hold(Risk::MayBeGone, "it was declined".into()),
-        },
-        Verdict::Send => None,
+        }
+        Verdict::Send | Verdict::AddLabels => None,
     };
     if let Some(outcome) = unsent {
         return Ok(outcome);
@@ -101,11 +109,15 @@ pub async fn deposit(
         state.sync().map_err(Failure::Passing)?;
     }
     let sending = async {
-        let answer = prepared.send(lab, &api::Answer::default()).await;
+        let answer = prepared.send(lab, &api::Answer { replace, ..Default::default() }).await;
         let Some(asked) = answer.as_ref().err().and_then(question) else { return (answer, None) };
         let (risk, reason) = weigh(asked);
         match hold(risk, reason) {
-            None => (prepared.send(lab, &api::Answer { waive, ..asked.yes() }).await, None),
+            None => {
+                let yes =
+                    api::Answer { waive, replace: asked.yes().replace.or(replace), ..asked.yes() };
+                (prepared.send(lab, &yes).await, None)
+            }
             held => (answer, held),
         }
     };
@@ -177,7 +189,9 @@ fn read(
     let content = &candidate.contents[0];
     let files = marks::of_files(content, candidate.contents.get(1));
     let marks = [content.clone(), files.clone()];
-    let offer = Offer { digest: prepared.digest()?, files };
+    let adds_labels = selection.keep_unidentified && table.is_some();
+    let unlabelled = adds_labels.then(|| marks::of_files(content, None));
+    let offer = Offer { digest: prepared.digest()?, files, unlabelled };
     Ok((offer, marks, Fingerprint::of(spectra)?, prepared))
 }
 
@@ -199,7 +213,8 @@ mod tests {
         std::fs::write(&path, "BEGIN IONS\nEND IONS\n".repeat(2)).unwrap();
         let mut folder = Folder::new(Duration::ZERO, None);
         folder.look(place.path(), Instant::now()).unwrap();
-        let [Step::Deposit(candidate)] = &plan(&folder.files, &HashMap::new(), true)[..] else {
+        let [Step::Deposit(candidate)] = &plan(&folder.files, &HashMap::new(), folder.rules())[..]
+        else {
             panic!()
         };
         std::fs::write(&path, "BEGIN IONS\nEND IONS\n").unwrap();

@@ -38,6 +38,7 @@ fn serve(index: &Index) -> (JobContext, Receiver<Vec<Reply>>) {
         memory: SearchMemory::default(),
         effort: Arc::default(),
         snapshot: index.snapshot(),
+        unidentified: DiskIndex::open("/nonexistent".as_ref(), Tuning::default()).unwrap().into(),
         retired: Default::default(),
         replies: Arc::new(move |replies| sender.send(replies).unwrap()),
         queue_delay: Duration::ZERO,

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use search::{Sighting, SightingOptions};
-use spectra::{Entry, FragmentTolerance, Spectrum, score};
+use spectra::{DepositEntry, Entry, FragmentTolerance, Spectrum, score};
 
 use super::*;
 
@@ -40,21 +40,30 @@ fn month_of(deposit: u32) -> Option<Month> {
 }
 
 fn brute_force<'a>(
-    library: &'a [(u32, Entry)],
+    library: &'a [(u32, DepositEntry)],
     (query, entry): (&Query, u8),
     options: &SearchOptions,
     min_matched_peaks: u8,
 ) -> Option<Sighting<'a>> {
     let mut matches = Vec::new();
     for (deposit, held) in library {
-        let Query { key, charge, peaks } = Query::prepare(&held.spectrum);
+        let Query { key, charge, peaks } = Query::prepare(held.spectrum());
+        let is_near = match charge.max(query.charge) {
+            0 => {
+                let exact = SearchOptions { isotope_errors: vec![0].into(), ..options.clone() };
+                options.isotope_errors.contains(&0)
+                    && exact.windows(query.key, 1).any(|it| it.contains(&key))
+            }
+            known => options.windows(query.key, known).any(|window| window.contains(&key)),
+        };
         let found = score::cosine(&query.peaks, &peaks, options.fragment);
-        if [0, charge].contains(&query.charge)
-            && options.windows(query.key, charge).any(|window| window.contains(&key))
+        if (charge == 0 || [0, charge].contains(&query.charge))
+            && is_near
             && found.millionths >= options.floor
             && found.matched_peaks >= min_matched_peaks
         {
-            matches.push((score::PERFECT - found.millionths, *deposit, held.index, &*held.peptide));
+            let peptide = held.identified().map(|it| &*it.peptide);
+            matches.push((score::PERFECT - found.millionths, *deposit, held.index(), peptide));
         }
     }
     let &(shortfall, deposit, index, peptide) = matches.iter().min()?;
@@ -62,7 +71,7 @@ fn brute_force<'a>(
     Some(Sighting {
         entry,
         hundredths: ((score::PERFECT - shortfall) / 10_000) as u8,
-        peptide: Some(peptide),
+        peptide,
         spectra: matches.len() as u64,
         deposits: deposits.len() as u32,
         first_deposited: month_of(*deposits.first()?),
@@ -81,7 +90,9 @@ proptest! {
 
     #[test]
     fn sightings_equal_brute_force(
-        held in prop::collection::vec((1..=DEPOSITS, spectrum(vec![Some(2), Some(2), Some(3)])), 0..1500),
+        held in prop::collection::vec((1..=DEPOSITS, spectrum(vec![Some(2), Some(2), Some(3), None])), 0..1500),
+        // In these deposits, every spectrum is unidentified, or else every other one.
+        (unlabelled, mixed) in (0..=DEPOSITS, prop::sample::subsequence(vec![1, 2, 3, 4], 0..=4)),
         queries in prop::collection::vec(spectrum(vec![Some(2), Some(3), None]), 1..12),
         (options, min_matched_peaks) in (options(), 1..9u8),
         (after, through, retired) in (0..2u32, 2..=DEPOSITS, prop::option::of(1..=DEPOSITS)),
@@ -89,17 +100,35 @@ proptest! {
         fragment_index_rows in prop::sample::select(&[1, 150, 10_000][..]),
     ) {
         let mut library = Vec::from_iter(held.into_iter().zip(0..).map(|((deposit, spectrum), index)| {
-            (deposit, Entry { index, peptide: format!("PEP{}K", index % 7), usi: None, spectrum })
+            let is_unidentified = deposit == unlabelled || mixed.contains(&deposit) && index % 2 == 0;
+            if is_unidentified {
+                return (deposit, DepositEntry::Unidentified { index, spectrum });
+            }
+            let spectrum = Spectrum { charge: spectrum.charge.or(Some(2)), ..spectrum };
+            let peptide = format!("PEP{}K", index % 7);
+            (deposit, DepositEntry::Identified(Entry { index, peptide, usi: None, spectrum }))
         }));
         let folder = tempfile::tempdir().unwrap();
-        let tuning = Tuning { fragment_index_rows, ..Tuning::default() };
+        let tuning = Tuning { fragment_index_rows, disk_group_spectra: 100, ..Tuning::default() };
         let index = Index::open_tuned(folder.path(), tuning).unwrap();
+        let disk = DiskIndex::open(&folder.path().join("unidentified"), tuning).unwrap();
         for number in 1..=DEPOSITS {
-            let mut builder = index.builder();
-            library.iter().filter(|it| it.0 == number).for_each(|it| builder.push(&it.1));
-            index.install(number, [number as u8; 32], builder.finish().unwrap()).unwrap();
+            let (mut builder, mut on_disk, mut count) = (index.builder(), disk.builder(), 0);
+            for (_, entry) in library.iter().filter(|it| it.0 == number) {
+                match entry.identified() {
+                    Some(entry) => builder.push(entry),
+                    None => (count, ()) = (count + 1, on_disk.push(entry.index(), entry.spectrum())),
+                }
+            }
+            let (digest, staged) = ([number as u8; 32], builder.finish().unwrap());
+            on_disk.finish((digest, [0; 16])).unwrap().into_iter().for_each(|it| disk.add(it).unwrap());
+            index.install(number, digest, staged.with_unidentified(count)).unwrap();
+            if number == 3 {
+                index.merge_step().and(disk.merge_step()).unwrap();
+            }
         }
         let (mut context, replies) = serve(&index);
+        context.unidentified = disk.into();
         context.months = Arc::new((1..=DEPOSITS).map(month_of).collect());
         context.retired = Arc::<[u32]>::from_iter(retired).into();
 
@@ -129,4 +158,21 @@ fn sightings_that_were_not_searched_in_time_are_refused_and_not_empty() {
     let params = Arc::new(BatchParams { work, ..BatchParams::default() });
     let late = Request { params, budget_ms: 0, ..request(1) };
     assert_eq!(reply_to(late.clone(), context, &replies), Reply::refusing(&late, Reason::Deadline));
+}
+
+#[test]
+fn only_the_sightings_that_need_unindexed_spectra_are_refused() {
+    let index = Index::in_memory();
+    index.install(3, [3; 32], index.builder().finish().unwrap().with_unidentified(1)).unwrap();
+    let (context, replies) = lab(index);
+    let work = Work::Sightings(SightingOptions { min_matched_peaks: 6 });
+    let outcome = |work: &Work, deposits| {
+        let params = Arc::new(BatchParams { work: work.clone(), ..BatchParams::default() });
+        let targets = [Target::new(LabId(1), 0, Pin { deposits, ..Pin::default() })].into();
+        let asked = Request { params, targets, ..request(1) };
+        let reply = reply_to(asked.clone(), context.clone(), &replies);
+        (reply.outcomes[0].1 == Outcome::Covered, reply == Reply::refusing(&asked, Reason::Behind))
+    };
+    let outcomes = [outcome(&work, 3), outcome(&work, 2), outcome(&Work::default(), 3)];
+    assert_eq!(outcomes, [(false, true), (true, false), (true, false)]);
 }

@@ -16,12 +16,16 @@ pub struct Offer {
     pub digest: Digest,
     /// See [`of_files`](super::marks::of_files).
     pub files: Digest,
+    /// The same for its run alone, if it adds a table to that, and keeps the unidentified spectra.
+    pub unlabelled: Option<Digest>,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
     /// The lab decides.
     Send,
+    /// Likewise, in place of the deposit that was made of its run alone.
+    AddLabels,
     Withdrawn,
     /// These very files are the deposit of this number, though they were read in another way.
     Saved(u32),
@@ -51,14 +55,20 @@ pub fn judge(offer: &Offer, memory: &Memory, list: &DepositList) -> Verdict {
     let is_kin = |it: &&DepositRecord| {
         kin.contains(&it.digest) || kin.contains(&digest_of(&run_of(Path::new(&it.name))))
     };
+    let is_unlabelled = |it: &&DepositRecord| {
+        let mut of_run_alone = offer.unlabelled.iter().flat_map(|files| memory.links_of(files));
+        it.unidentified == Some(it.spectra) && of_run_alone.any(|digest| *digest == it.digest)
+    };
+    let unlabelled = live().find(is_unlabelled);
     let unknown = memory.unknown_to(list).take(1);
     let doubts = Question {
-        same: live().filter(is_kin).map(name).collect(),
+        same: live().filter(|it| is_kin(it) && Some(*it) != unlabelled).map(name).collect(),
         withdrawn: gone.map(|it| listed(it).map(name).unwrap_or_default()).collect(),
         possible: unknown.map(|_| DepositName::default()).collect(),
         must_replace: false,
     };
     match doubts == Question::default() {
+        true if unlabelled.is_some() => Verdict::AddLabels,
         true => Verdict::Send,
         false => {
             let (risk, reason) = weigh(&doubts);

@@ -1,0 +1,85 @@
+//! `lab watch --dry-run`: what a folder would give. It runs no command, and changes nothing.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::process::ExitCode;
+
+use api::DepositList;
+use client::report::printable;
+
+use super::folder::Folder;
+use super::pairing::{self, Step};
+use super::tools::{Job, Tool, Tools};
+use crate::depositor::Selection;
+use crate::output::say;
+
+#[derive(Default)]
+struct Totals {
+    deposits: u64,
+    spectra: u64,
+    unidentified: u64,
+    known: u64,
+    refused: u64,
+}
+
+pub fn report(
+    folder: &Folder,
+    tools: &mut Tools,
+    selection: &Selection,
+    list: &DepositList,
+) -> ExitCode {
+    let mut plan = pairing::plan(&folder.files, &HashMap::new(), folder.rules());
+    let (jobs, mut totals) = (tools.take_jobs(&mut plan, folder), Totals::default());
+    let tell = |file: &Path, news: &str| say(printable(&format!("{} {news}", file.display())));
+    for step in &plan {
+        let candidate = match step {
+            Step::Deposit(candidate) => candidate,
+            Step::Leave { file, reason, .. } => {
+                tell(file, &format!("would be left: {reason}"));
+                continue;
+            }
+        };
+        let mut judge = || {
+            let prepared =
+                selection.prepare(&candidate.spectra, candidate.identifications.as_deref())?;
+            let digest = prepared.digest()?;
+            if let Some(known) = list.deposits.iter().find(|it| it.digest == digest) {
+                totals.known += 1;
+                let was = if known.retired { "was" } else { "is" };
+                return Ok(format!("{was} deposit {} already", known.deposit));
+            }
+            let (spectra, unidentified) = prepared.count()?;
+            totals.deposits += 1;
+            totals.spectra += spectra;
+            totals.unidentified += unidentified;
+            anyhow::Ok(format!("would be deposited, with {}", counts(spectra, unidentified)))
+        };
+        let news = judge().inspect_err(|_| totals.refused += 1);
+        tell(
+            &candidate.spectra,
+            &news.unwrap_or_else(|error| format!("would be refused: {error:#}")),
+        );
+    }
+    for Job { tool, input, .. } in &jobs {
+        tell(
+            input,
+            if *tool == Tool::Convert { "would be converted" } else { "would be searched" },
+        );
+    }
+    let Totals { deposits, spectra, unidentified, known, refused } = totals;
+    say(format_args!(
+        "{deposits} deposits would be made, with {}, unless the lab finds copies among them. {known} are \
+         known to it, and {refused} would be refused. {} files must be converted or searched first.",
+        counts(spectra, unidentified),
+        jobs.len()
+    ));
+    if let Some(reason) = list.refuses_unidentified.as_ref().filter(|_| selection.keep_unidentified)
+    {
+        say(printable(&format!("But {reason}.")));
+    }
+    ExitCode::SUCCESS
+}
+
+fn counts(spectra: u64, unidentified: u64) -> String {
+    format!("{} identified and {unidentified} unidentified spectra", spectra - unidentified)
+}
