@@ -26,6 +26,7 @@ const ASKED_FOR: Duration = ms(2000);
 pub(crate) struct AggregatorLoad {
     lag: Duration,
     last_pong: Option<Instant>,
+    latest_lag: Duration,
     backlog: Backlog,
     mean_delay: f64,
     lagging_since: Option<Instant>,
@@ -38,6 +39,7 @@ impl AggregatorLoad {
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
         let gap = now - self.last_pong.replace(now).unwrap_or(now);
+        self.latest_lag = lag;
         let weight = gap.min(MEMORY / 2).div_duration_f64(MEMORY);
         self.lag = self.lag.mul_f64(1.0 - weight) + lag.min(MEMORY).mul_f64(weight);
         let weight = gap.div_duration_f64(MEAN_OVER).min(0.5);
@@ -62,6 +64,11 @@ impl AggregatorLoad {
     pub fn lagging_backlog(&self, now: Instant) -> Option<Backlog> {
         let lag = if self.is_avoided(now) { TOLERATED_LAG } else { self.lag };
         self.backlog(now).map(|backlog| backlog.explained_by(lag).at_most(SURGE * self.mean_delay))
+    }
+
+    /// That of its labs, over about the last second.
+    pub fn usual_delay(&self) -> f64 {
+        self.mean_delay
     }
 
     /// How many of its labs have been asked lately, as far as this relay knows.
@@ -99,6 +106,8 @@ impl AggregatorLoad {
             .is_some_and(|(since, pong)| pong >= since + MEMORY);
         // One that is being tried again gets no benefit of the doubt.
         let is_lagging = has_lasted || is_late && self.avoidance.is_recent(now);
+        // After a pause, the average remembers pongs that had only been held up.
+        let is_lagging = is_lagging && self.latest_lag > usual + TOLERATED_LAG;
         if is_lagging {
             self.avoidance.begin(now);
         }

@@ -113,8 +113,11 @@ impl<Link> Children<Link> {
         self.by_id.get(&id).map(Child::round_trip)
     }
 
+    /// Those that are on probation count as avoided, if any is.
     pub fn are_all_avoided(&self) -> bool {
-        self.by_id.values().all(|child| child.is_avoided)
+        let mut all = self.by_id.values();
+        all.clone().any(|child| child.is_avoided)
+            && all.all(|child| child.is_avoided || child.health == Health::Stalled)
     }
 
     pub fn avoided(&self) -> Vec<ChildId> {
@@ -276,6 +279,14 @@ impl<Link> Children<Link> {
         let is_tried = |node| paths.iter().any(|path| path.node == node && tried(path.child));
         let is_new = |id| paths.iter().any(|path| path.child == id && !is_tried(path.node));
         self.best(lab, is_new).filter(|&(_, is_up)| is_up).map(|(id, _)| id)
+    }
+
+    /// The best child that is up, if it offers the lab for less than all that were `tried`. A regional
+    /// whose own lines are congested sheds what its twin can serve.
+    pub fn cheaper(&self, lab: LabId, tried: impl Fn(ChildId) -> bool) -> Option<ChildId> {
+        let (best, is_up) = self.best_path(lab, |id| !tried(id))?;
+        let mut others = self.paths[&lab].iter().filter(|path| tried(path.child));
+        (is_up && others.all(|path| path.cost > best.cost)).then_some(best.child)
     }
 
     /// Goes down every path, since each of the lab's nodes may be behind.

@@ -36,7 +36,11 @@ impl<T: Tier> Dispatcher<'_, T> {
             let (lab, is_untried) = (slot.target.lab, |id| !slot.has_tried(id));
             let child = match how {
                 SecondTry::OtherNode if slot.awaits_any() => None,
-                SecondTry::OtherRegion => self.children.other_region(lab, |id| slot.has_tried(id)),
+                SecondTry::OtherRegion => {
+                    let is_tried = |id| slot.has_tried(id);
+                    let other = self.children.other_region(lab, is_tried);
+                    other.or_else(|| self.children.cheaper(lab, is_tried))
+                }
                 SecondTry::OtherNode => {
                     self.children.other_node(lab, T::DEAREST_OTHER_NODE, is_untried)
                 }

@@ -20,6 +20,7 @@ impl<T: Tier> Relay<T> {
         self.note_time(now);
         // Enough may be saved up to hedge all that is in flight.
         self.hedges.earn(request.targets.len(), request.targets.len() * self.fanouts.len());
+        self.overdue.budget.earn(request.targets.len(), 0);
         let mut fanout = Fanout::new(id, request, self.tier.hold(), now);
         // A leap of the clock passes for such a wait, until the parent has said otherwise.
         fanout.may_expire_early = waited > LONG_GAP;
@@ -54,6 +55,7 @@ impl<T: Tier> Relay<T> {
             }
             let (mut dispatch, fanouts) = self.dispatch(now);
             fanouts.entry(id).and_modify(|fanout| dispatch.start(fanout));
+            self.watch_for_overdue(id, now);
             self.advance(id, now);
         }
     }

@@ -7,6 +7,7 @@ use spectra::LabId;
 use super::child::Child;
 use super::children::Children;
 use super::fanout::{Fanout, Slot};
+use crate::overload::backlog::KEEPING_UP;
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, Outcome, Reason, Reply, Route, Up};
 
@@ -24,7 +25,8 @@ pub(crate) enum SecondTry {
     Hedge,
     /// Only if another path leads to another of the lab's nodes.
     OtherNode,
-    /// Only if a child names another of the lab's nodes than those that were asked.
+    /// Only if a child names another of the lab's nodes than those that were asked, or has a
+    /// better way to it.
     OtherRegion,
 }
 
@@ -45,6 +47,17 @@ pub(crate) trait Tier {
     /// How long results are held back, to be merged with those of the labs not yet heard from.
     fn hold(&self) -> Duration {
         AGGREGATOR_HOLD
+    }
+
+    /// So long beyond the round trip, what a child still owes is [overdue](super::overdue).
+    fn overdue_after(&self) -> Duration {
+        AGGREGATOR_HOLD
+    }
+
+    /// Whether another path may do better for the labs that are `overdue`, of those that a child was
+    /// `asked` for. At a leaf each path leads to another node.
+    fn blames_path(_: &Self::Link, _overdue: usize, _asked: usize, backlog: Backlog) -> bool {
+        backlog.delay() <= KEEPING_UP
     }
 
     /// When a new fan-out is split among the children.

@@ -12,6 +12,8 @@ use crate::overload::lag::AggregatorLoad;
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
 
+const MOST_SLOW_LABS: usize = 3;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum UpperTier {
     Regional,
@@ -28,6 +30,16 @@ impl Tier for UpperTier {
             UpperTier::Regional => AGGREGATOR_HOLD,
             UpperTier::Gateway => Duration::ZERO,
         }
+    }
+
+    /// A regional's own hedge comes first, and has time to be answered.
+    fn overdue_after(&self) -> Duration {
+        AGGREGATOR_HOLD + ms(if *self == UpperTier::Regional { 50 } else { 200 })
+    }
+
+    /// A few labs that are late are slow labs. Many that have lately been late are short of CPU.
+    fn blames_path(load: &AggregatorLoad, overdue: usize, asked: usize, _: Backlog) -> bool {
+        overdue >= asked.clamp(2, MOST_SLOW_LABS + 1) && load.usual_delay() <= KEEPING_UP
     }
 
     fn send(
@@ -73,12 +85,12 @@ impl Tier for UpperTier {
     }
 
     fn second_try(&self, outcome: Outcome) -> Option<SecondTry> {
-        use Reason::{Behind, Damaged, Overloaded, SlowAndStalled, Stalled, Unproven};
+        use Reason::{Behind, Damaged, Invalid, Overloaded, SlowAndStalled, Stalled, Unproven};
         let is_of_one_node = matches!(
             outcome,
             Outcome::Late
                 | Outcome::Missing(
-                    Behind | Damaged | Overloaded | SlowAndStalled | Stalled | Unproven
+                    Behind | Damaged | Invalid | Overloaded | SlowAndStalled | Stalled | Unproven
                 )
         );
         match outcome {
@@ -95,7 +107,7 @@ impl Tier for UpperTier {
             _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherRegion),
             // The fault may lie in the path between the lab and one of its leaves, and the lab's
             // other nodes may have dialled other leaves.
-            Outcome::Late | Outcome::Missing(Stalled | Behind) => Some(SecondTry::Hedge),
+            Outcome::Late | Outcome::Missing(Stalled | Behind | Invalid) => Some(SecondTry::Hedge),
             Outcome::Missing(Overloaded | SlowAndStalled | Damaged | Unproven) => {
                 Some(SecondTry::OtherNode)
             }
