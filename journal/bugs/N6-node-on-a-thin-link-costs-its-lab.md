@@ -1,15 +1,19 @@
 # N6, F656: A node on a thin link costs its lab's coverage
 
-They were found by the promise check, and staged by an independent tester of clients' records. They are open.
+They were found by the promise check, and staged by an independent tester of clients' records.
 
-## How it shows
+## How it showed
 
-One node of two gets a very thin link, and its peer is idle. With a gateway 120 ms away, 16 to 21 of 4,320 batches lack the lab as `deadline`. With the node cut off altogether, none does.
+One node of two got a very thin link, and its peer was idle. With a gateway 120 ms away, 16 to 21 of 4,320 batches lacked the lab as `deadline`.
 
-## Suspected cause
+## Cause
 
-A leaf hedges only on silence, and any frame makes the node live again (`search/relay/child.rs`). Only upper tiers hedge for a child that answers slowly.
+A leaf hedged only on silence, and any frame made the node live again.
+
+## Fix
+
+What a node still owes after 300 ms is [overdue](../slow-paths.md), and is asked of the lab's other node (`search/relay/overdue.rs`).
 
 ## Tests
 
-`checks/probes/coverage/node_on_a_thin_link_costs_its_lab.py` is expected to fail, and its control to pass.
+The probe `node_on_a_thin_link_costs_its_lab` then covered the lab in all 4,320 batches. `a_labs_other_node_is_asked_for_what_a_trickling_one_owes` tests the rule.

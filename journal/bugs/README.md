@@ -13,7 +13,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
-| N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
@@ -86,6 +85,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W370 | [A gateway that lost the directory as it started called healthy labs `unproven`](W370-gateway-cut-off-as-it-starts.md) |
 | W332 | [After a restore, a replacement could be searched by a context that was not its latest](W332-replacement-gets-a-stale-context.md) |
 | W333 | [A notice of retirements made an answer miss a run that had just been replaced](W333-notice-hides-a-replaced-run.md) |
+| N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
+| W295 | [Regionals that were short of CPU gave partial answers, and nobody was refused](W295-avoided-regionals-hide-their-lag.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |

@@ -69,7 +69,9 @@ impl Aggregator {
 
     /// How far behind the labs below are.
     pub fn backlog(&self) -> Backlog {
-        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], 0, FULL_AT)
+        let below = self.aggregators.backlog();
+        Backlog::of_all(vec![self.labs.backlog(), below], 0, FULL_AT)
+            .with_line_lag(below.line_lag())
     }
 
     /// An idle node does not look at its load, so what it saw last may be an overload that has ended.

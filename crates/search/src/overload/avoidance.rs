@@ -24,6 +24,11 @@ impl Avoidance {
         self.0.is_some_and(|(until, length)| now < until + length)
     }
 
+    /// Later in a long trial, one lost packet is likelier than a relapse.
+    pub fn has_just_ended(&self, now: Instant) -> bool {
+        self.0.is_some_and(|(until, _)| now < until + FIRST_AVOIDANCE)
+    }
+
     pub fn begin(&mut self, now: Instant) {
         let recent = self.0.filter(|_| self.is_recent(now));
         let length = recent.map_or(FIRST_AVOIDANCE, |(_, length)| BACKOFF * length);

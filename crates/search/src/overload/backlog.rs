@@ -26,8 +26,8 @@ const DELAY_PER_LAG: f64 = 30.0;
 pub struct Backlog {
     /// In thousandths.
     delay: u16,
-    /// Unused, but part of wire version 16.
-    busy: u16,
+    /// How late the pings are on the worst line below, in milliseconds. Wire version 16 sends 0.
+    line_lag: u16,
     /// How many labs it speaks for: those that have been asked lately.
     labs: u16,
     /// The lowest usual priority of their work.
@@ -47,6 +47,14 @@ impl Backlog {
     /// The delay that its labs share.
     pub fn delay(self) -> f64 {
         f64::from(self.delay) / 1000.0
+    }
+
+    pub(crate) fn with_line_lag(self, lag: Duration) -> Backlog {
+        Backlog { line_lag: lag.as_millis().try_into().unwrap_or(u16::MAX), ..self }
+    }
+
+    pub(crate) fn line_lag(self) -> Duration {
+        ms(self.line_lag.into())
     }
 
     pub(super) fn labs(self) -> usize {

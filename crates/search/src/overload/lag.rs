@@ -11,7 +11,7 @@ use crate::tuning::ms;
 /// The lag is an average over about this long, in which no pong counts as later than this.
 const MEMORY: Duration = ms(300);
 /// A lost packet can raise the lag over this too, but not for as long as [`MEMORY`].
-pub(super) const TOLERATED_LAG: Duration = ms(60);
+pub(crate) const TOLERATED_LAG: Duration = ms(60);
 /// Some aggregator of many is always having a bad moment. So a few count only up to this multiple of
 /// their mean delay, which is taken over about this long.
 const SURGE: f64 = 1.5;
@@ -26,11 +26,11 @@ const ASKED_FOR: Duration = ms(2000);
 pub(crate) struct AggregatorLoad {
     lag: Duration,
     last_pong: Option<Instant>,
-    latest_lag: Duration,
     backlog: Backlog,
     mean_delay: f64,
     lagging_since: Option<Instant>,
     avoidance: Avoidance,
+    was_avoided: bool,
     pub links: LabLinks,
     pub line: Line,
 }
@@ -39,7 +39,6 @@ impl AggregatorLoad {
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
         let gap = now - self.last_pong.replace(now).unwrap_or(now);
-        self.latest_lag = lag;
         let weight = gap.min(MEMORY / 2).div_duration_f64(MEMORY);
         self.lag = self.lag.mul_f64(1.0 - weight) + lag.min(MEMORY).mul_f64(weight);
         let weight = gap.div_duration_f64(MEAN_OVER).min(0.5);
@@ -66,9 +65,10 @@ impl AggregatorLoad {
         self.backlog(now).map(|backlog| backlog.explained_by(lag).at_most(SURGE * self.mean_delay))
     }
 
-    /// That of its labs, over about the last second.
-    pub fn usual_delay(&self) -> f64 {
-        self.mean_delay
+    /// How late the pings are on the way to its leaves.
+    pub fn path_lag(&self, now: Instant) -> Duration {
+        let below = self.lag(now).map(|_| self.backlog.line_lag());
+        self.line.lateness(now) + below.unwrap_or_default()
     }
 
     /// How many of its labs have been asked lately, as far as this relay knows.
@@ -94,9 +94,12 @@ impl AggregatorLoad {
     /// Whether to prefer any other path. `usual` is the lag of the relay's other children: if they
     /// are late too, the fault is not this one's.
     pub fn review(&mut self, usual: Duration, now: Instant) -> bool {
+        // Its lag goes on counting, since it gets work whenever its twin is avoided too.
         if self.is_avoided(now) {
-            (self.lag, self.lagging_since) = (Duration::ZERO, None);
             return true;
+        }
+        if std::mem::take(&mut self.was_avoided) {
+            (self.lag, self.lagging_since) = (Duration::ZERO, None);
         }
         let is_late = self.lag > usual + TOLERATED_LAG;
         self.lagging_since = is_late.then(|| self.lagging_since.unwrap_or(now));
@@ -105,11 +108,10 @@ impl AggregatorLoad {
             .zip(self.last_pong)
             .is_some_and(|(since, pong)| pong >= since + MEMORY);
         // One that is being tried again gets no benefit of the doubt.
-        let is_lagging = has_lasted || is_late && self.avoidance.is_recent(now);
-        // After a pause, the average remembers pongs that had only been held up.
-        let is_lagging = is_lagging && self.latest_lag > usual + TOLERATED_LAG;
+        let is_lagging = has_lasted || is_late && self.avoidance.has_just_ended(now);
         if is_lagging {
             self.avoidance.begin(now);
+            self.was_avoided = true;
         }
         is_lagging
     }

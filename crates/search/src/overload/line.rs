@@ -121,14 +121,20 @@ impl Line {
         self.controller.steer(delay, AIM, self.recent.lowest(), now);
     }
 
-    /// Silence counts only after a late pong, since otherwise it means that the aggregator has stopped.
-    fn queue(&self, now: Instant) -> Duration {
+    /// How late its latest pong was, or its next one is already.
+    pub fn lateness(&self, now: Instant) -> Duration {
         let Some(Pong { came, round_trip, lag }) = self.latest else { return Duration::ZERO };
-        let oldest = self
-            .unanswered
-            .front()
-            .filter(|_| lag > USUAL_BUDGET.mul_f64(AIM) || self.is_congested());
+        let oldest = self.unanswered.front();
         let overdue = oldest.map(|&left| now.saturating_duration_since(left + round_trip));
         lag.saturating_sub(now - came).max(overdue.unwrap_or_default())
+    }
+
+    /// Silence counts only after a late pong, since otherwise it means that the aggregator has stopped.
+    fn queue(&self, now: Instant) -> Duration {
+        let Some(Pong { came, lag, .. }) = self.latest else { return Duration::ZERO };
+        match lag > USUAL_BUDGET.mul_f64(AIM) || self.is_congested() {
+            true => self.lateness(now),
+            false => lag.saturating_sub(now - came),
+        }
     }
 }

@@ -1,20 +1,18 @@
 //! Hedging for a path that is slow, and never silent.
 //!
-//! A child on a thin link keeps sending something, so it is never suspect, and its pongs take longer
-//! to show the queue than a batch can wait. But a child passes its results up after a fixed hold. What
+//! A child on a thin link keeps sending something, so it is never suspect, and it is avoided only
+//! once its lag has lasted for longer than a batch can wait. But a child passes its results up after a fixed hold. What
 //! it still owes after that is *overdue*, and is asked of another path while there is time for that.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
 use super::Relay;
 use super::extra_work::ExtraWorkBudget;
-use super::fanout::LabProgress;
 use super::tier::{SecondTry, Tier};
-use crate::ChildId;
 use crate::overload::company::LONG_BUDGET;
-use crate::tuning::ms;
+use crate::tuning::{earlier, ms};
 
 /// What a second try takes beyond its round trip, if all goes well.
 const LEAST_TIME: Duration = ms(80);
@@ -49,27 +47,28 @@ impl<T: Tier> Relay<T> {
         {
             self.overdue.looks.pop();
             let Some(fanout) = self.fanouts.get(&id) else { continue };
-            // For each child: how many labs it was asked for, and those that only it can bring.
-            let mut shares = BTreeMap::<ChildId, (usize, Vec<usize>)>::new();
-            for (place, slot) in fanout.slots.iter().enumerate() {
-                let Some((child, _)) = slot.tries().next() else { continue };
-                let (asked, owed) = shares.entry(child).or_default();
-                *asked += 1;
-                if slot.progress == LabProgress::Awaited && slot.tries().eq([(child, true)]) {
-                    owed.push(place);
-                }
-            }
             let (mut overdue, mut next_look) = (Vec::new(), None);
-            for (child, (asked, owed)) in shares {
-                let Some(child) = self.children.by_id.get(&child) else { continue };
-                let due_here = due + child.round_trip();
-                let has_time = due_here.max(now) + child.round_trip() + LEAST_TIME < fanout.expires;
-                if !has_time || owed.is_empty() {
+            for (place, slot) in fanout.slots.iter().enumerate() {
+                let mut awaited = slot.awaited().filter_map(|id| self.children.by_id.get(&id));
+                let (true, Some(own), None) = (slot.is_open(), awaited.next(), awaited.next())
+                else {
+                    continue;
+                };
+                let due_here = due + own.round_trip();
+                if due_here.max(now) + own.round_trip() + LEAST_TIME > fanout.expires {
                     continue;
                 } else if now < due_here {
-                    next_look = crate::tuning::earlier(next_look, Some(due_here));
-                } else if T::blames_path(&child.link, owed.len(), asked, self.backlog) {
-                    overdue.extend(owed);
+                    next_look = earlier(next_look, Some(due_here));
+                } else if let Some((twin, true)) =
+                    self.children.best(slot.target.lab, |id| !slot.has_tried(id))
+                    && T::may_do_better(
+                        &self.children.by_id[&twin].link,
+                        &own.link,
+                        self.backlog,
+                        now,
+                    )
+                {
+                    overdue.push(place);
                 }
             }
             self.overdue.looks.extend(next_look.map(|look| Reverse((look, id, due))));

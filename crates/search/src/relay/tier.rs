@@ -54,9 +54,8 @@ pub(crate) trait Tier {
         AGGREGATOR_HOLD
     }
 
-    /// Whether another path may do better for the labs that are `overdue`, of those that a child was
-    /// `asked` for. At a leaf each path leads to another node.
-    fn blames_path(_: &Self::Link, _overdue: usize, _asked: usize, backlog: Backlog) -> bool {
+    /// Whether a `twin` may bring what is overdue on a child's `own` link. At a leaf it is another node.
+    fn may_do_better(_twin: &Self::Link, _own: &Self::Link, backlog: Backlog, _: Instant) -> bool {
         backlog.delay() <= KEEPING_UP
     }
 

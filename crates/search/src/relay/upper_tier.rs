@@ -8,11 +8,9 @@ use super::fanout::{Fanout, Slot};
 use super::room::Room;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
 use crate::overload::backlog::{FULL_AT, KEEPING_UP, LAGGING_FULL_AT};
-use crate::overload::lag::AggregatorLoad;
+use crate::overload::lag::{AggregatorLoad, TOLERATED_LAG};
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
-
-const MOST_SLOW_LABS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum UpperTier {
@@ -37,9 +35,14 @@ impl Tier for UpperTier {
         AGGREGATOR_HOLD + ms(if *self == UpperTier::Regional { 50 } else { 200 })
     }
 
-    /// A few labs that are late are slow labs. Many that have lately been late are short of CPU.
-    fn blames_path(load: &AggregatorLoad, overdue: usize, asked: usize, _: Backlog) -> bool {
-        overdue >= asked.clamp(2, MOST_SLOW_LABS + 1) && load.usual_delay() <= KEEPING_UP
+    /// Otherwise the labs are slow themselves, and would only get the work twice.
+    fn may_do_better(
+        twin: &AggregatorLoad,
+        own: &AggregatorLoad,
+        _: Backlog,
+        now: Instant,
+    ) -> bool {
+        own.path_lag(now) > 2 * twin.path_lag(now) + TOLERATED_LAG
     }
 
     fn send(
@@ -155,7 +158,12 @@ impl Tier for UpperTier {
             UpperTier::Gateway => loads.filter_map(|it| it.lagging_backlog(now)).collect(),
             _ => Vec::new(),
         };
-        let mut lags = Vec::from_iter(children.by_id.values().filter_map(|it| it.link.lag(now)));
+        // A lag that all of a regional's leaves have is its own, and no excuse for the last of them.
+        let is_excuse = |child: &Child<_>| *self == UpperTier::Gateway || !child.is_avoided;
+        let lag = |child: &Child<AggregatorLoad>| {
+            Some(child.link.lag(now)? * u32::from(is_excuse(child)))
+        };
+        let mut lags = Vec::from_iter(children.by_id.values().filter_map(lag));
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
         children.review_links(now);
@@ -201,7 +209,14 @@ impl Tier for UpperTier {
             of_labs = of_labs.at_most(KEEPING_UP);
         }
         let with_lag = Backlog::of_all(lagging, idle, one_in(LAGGING_FULL_AT));
-        if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
+        let are_all_avoided = children.are_all_avoided();
+        // What a silent child owes is hedged from here.
+        let is_in_use = |child: &Child<_>| {
+            child.health == Health::Live && (are_all_avoided || !child.is_avoided)
+        };
+        let owing = children.by_id.values().filter(|child| child.load > 0 && is_in_use(child));
+        let line_lag = owing.map(|child| child.link.line.lateness(now)).max().unwrap_or_default();
+        if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }.with_line_lag(line_lag)
     }
 }
 

@@ -4,6 +4,7 @@
 //! `SIMULATION_SEED=N` runs the cases on other meshes and loads.
 
 mod congested_lines;
+mod failures_at_the_peak;
 mod federation;
 mod full_mesh;
 mod lab;

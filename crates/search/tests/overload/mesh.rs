@@ -151,10 +151,36 @@ impl Mesh {
         lab
     }
 
+    /// Makes the lab a large one, which takes so long for a `spectrum`.
+    pub fn enlarge(&mut self, node: NodeId, spectrum: Duration) {
+        let lab = self.lab(node);
+        lab.cost = lab::LabCost { spectrum, threads: 4, ..lab.cost };
+        self.nodes[node].process = Process::new(self.nodes[node].process.machine, 4, self.now);
+    }
+
     /// A change of route adds so much to the round trips between a node and its parents.
     pub fn lengthen_links_above(&mut self, node: NodeId, more: Duration) {
         let links = self.links.iter_mut().filter(|link| link.child == node);
         links.for_each(|link| link.latency += more / 2);
+    }
+
+    /// Its process ends, and so its connections close.
+    pub fn kill(&mut self, node: NodeId) {
+        let now = self.now;
+        self.nodes[node].process.stopped_until = now + ms(3_600_000);
+        for link in 0..self.links.len() {
+            let Link { parent: (parent, id), child, ref child_end, .. } = self.links[link];
+            let other = if child == node { parent } else { child };
+            match (&mut self.nodes[other].role, child_end) {
+                (Role::Gateway(it), _) if child == node => it.remove_child(id, now),
+                (Role::Aggregator(it), _) if child == node => it.remove_child(id, now),
+                (Role::Aggregator(it), ChildEnd::Aggregator(id)) if parent == node => {
+                    it.remove_parent(*id, now)
+                }
+                _ => continue,
+            }
+            self.poll(other);
+        }
     }
 
     pub fn congest_links_below(&mut self, node: NodeId, per_spectrum: Duration) {

@@ -14,16 +14,8 @@ fn one_query() -> PackedBatch {
     PackedBatch::new(&[Query { key: 50_000_000, charge: 2, peaks }])
 }
 
-/// Why the lab is missing from a gateway's answer. It has no bin in the window. Each regional offers
-/// a route, and gives the outcome if it is asked.
-fn missing_at_a_gateway(regionals: &[(Route, Outcome)]) -> Option<Reason> {
-    let (mut now, mut view) = (Instant::now(), View::default());
-    let mut gateway = Coordinator::new(Tuning::default());
-    let children = Vec::from_iter(regionals.iter().map(|&(route, outcome)| {
-        let child = gateway.add_child(ChildKind::Aggregator, now);
-        gateway.handle_child_message(child, Up::Routes { version: 0, routes: vec![route] }, now);
-        (child, outcome)
-    }));
+fn batch_for_the_lab() -> Batch {
+    let mut view = View::default();
     let (name, contact, retired) = ("lab".into(), "".into(), Default::default());
     view.set_member(Member {
         id: LAB,
@@ -34,8 +26,30 @@ fn missing_at_a_gateway(regionals: &[(Route, Outcome)]) -> Option<Reason> {
         history: Default::default(),
         is_confirmed: true,
     });
-    let batch = view.route(BatchParams::default(), one_query(), &Selection::default());
-    gateway.submit(batch, now + 90 * TICK, now);
+    view.route(BatchParams::default(), one_query(), &Selection::default())
+}
+
+/// Who is asked, and under which number.
+fn next_request(gateway: &mut Coordinator, now: Instant) -> Option<(ChildId, u64)> {
+    gateway.poll(now).into_iter().find_map(|command| match command {
+        Command::SendDown(child, ref frame) if let Some(Down::Request(request)) = frame.last() => {
+            Some((child, request.id))
+        }
+        _ => None,
+    })
+}
+
+/// Why the lab is missing from a gateway's answer. It has no bin in the window. Each regional offers
+/// a route, and gives the outcome if it is asked.
+fn missing_at_a_gateway(regionals: &[(Route, Outcome)]) -> Option<Reason> {
+    let mut now = Instant::now();
+    let mut gateway = Coordinator::new(Tuning::default());
+    let children = Vec::from_iter(regionals.iter().map(|&(route, outcome)| {
+        let child = gateway.add_child(ChildKind::Aggregator, now);
+        gateway.handle_child_message(child, Up::Routes { version: 0, routes: vec![route] }, now);
+        (child, outcome)
+    }));
+    gateway.submit(batch_for_the_lab(), now + 90 * TICK, now);
     loop {
         for command in gateway.poll(now) {
             let Command::SendDown(child, frame) = command else { continue };
@@ -88,6 +102,23 @@ fn a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another() {
         }
         assert_eq!(missing_at_a_gateway(&[here, here]), Some(reason));
     }
+}
+
+/// The dearer one has congested lines, and was asked before it said so.
+#[test]
+fn what_a_regional_sheds_goes_to_its_twin_if_that_has_a_cheaper_way() {
+    let (mut now, mut gateway) = (Instant::now(), Coordinator::new(Tuning::default()));
+    let twins = [(); 2].map(|()| gateway.add_child(ChildKind::Aggregator, now));
+    let offer = |version, cost| Up::Routes { version, routes: vec![blocking(cost)] };
+    twins.iter().for_each(|&twin| gateway.handle_child_message(twin, offer(0, 0), now));
+    gateway.submit(batch_for_the_lab(), now + 90 * TICK, now);
+    let (asked, id) = next_request(&mut gateway, now).unwrap();
+    now += TICK;
+    let outcomes = [(0, Outcome::Missing(Reason::Overloaded))].into();
+    for message in [offer(1, 1), Up::Reply(Reply { id, outcomes, ..Reply::default() })] {
+        gateway.handle_child_message(asked, message, now);
+    }
+    assert!(next_request(&mut gateway, now).is_some_and(|(twin, _)| twin != asked));
 }
 
 /// Its leaves may wait for seconds before they call it stalled.

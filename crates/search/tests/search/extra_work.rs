@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use spectra::{LabId, Outline, PrecursorTolerance, Query};
 use spectramesh_search::*;
 
-const LABS: u16 = 50;
-const fn ms(milliseconds: u64) -> Duration {
+pub const LABS: u16 = 50;
+pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
 /// An aggregator, whose children say only what a test has them say.
-struct Node {
+pub struct Node {
     aggregator: Aggregator,
     parent: ParentId,
     children: Vec<ChildId>,
@@ -25,7 +25,7 @@ struct Node {
 }
 
 impl Node {
-    fn new(children: Vec<(ChildKind, Vec<Route>)>) -> Node {
+    pub fn new(children: Vec<(ChildKind, Vec<Route>)>) -> Node {
         let (now, mut aggregator) = (Instant::now(), Aggregator::new(Tuning::default()));
         let (parent, sent) = (aggregator.add_parent(now), vec![VecDeque::new(); children.len()]);
         let children = children.into_iter().map(|(kind, routes)| {
@@ -39,7 +39,7 @@ impl Node {
     }
 
     /// With the first and the second leaf of the same labs.
-    fn regional() -> Node {
+    pub fn regional() -> Node {
         Node::regional_with_costs([0, 1])
     }
 
@@ -50,7 +50,12 @@ impl Node {
 
     /// With one lab, which holds the query.
     fn leaf() -> Node {
-        let mut leaf = Node::new(vec![(ChildKind::Lab(LabId(0)), vec![Route::new(LabId(0), 0)])]);
+        Node::leaf_of_nodes(1)
+    }
+
+    pub fn leaf_of_nodes(nodes: usize) -> Node {
+        let mut leaf =
+            Node::new(vec![(ChildKind::Lab(LabId(0)), vec![Route::new(LabId(0), 0)]); nodes]);
         let (Query { key, charge, .. }, mut outline) = (query(), Outline::new(true));
         outline.add(key, charge, || [(200_000, 255)].into_iter().collect());
         leaf.hear(
@@ -66,12 +71,12 @@ impl Node {
         leaf
     }
 
-    fn ask(&mut self, request: Request) {
+    pub fn ask(&mut self, request: Request) {
         self.aggregator.handle_parent_message(self.parent, Down::Request(request), self.now);
         self.poll();
     }
 
-    fn hear(&mut self, child: usize, message: Up) {
+    pub fn hear(&mut self, child: usize, message: Up) {
         self.aggregator.handle_child_message(self.children[child], message, self.now);
         self.poll();
     }
@@ -96,7 +101,7 @@ impl Node {
     }
 
     /// Every 10 ms, each child that has a lag sends a pong that is so late.
-    fn run_for(&mut self, length: Duration, lags: &[Option<Duration>]) {
+    pub fn run_for(&mut self, length: Duration, lags: &[Option<Duration>]) {
         let end = self.now + length;
         while self.now < end {
             self.now += ms(10);
@@ -110,14 +115,14 @@ impl Node {
     }
 
     /// The first child gives this outcome for so many labs of its oldest request.
-    fn answer(&mut self, labs: u16, outcome: Outcome) {
+    pub fn answer(&mut self, labs: u16, outcome: Outcome) {
         let Some(Down::Request(Request { id, .. })) = self.sent[0].pop_front() else { panic!() };
         let outcomes = (0..labs).map(|lab| (lab, outcome)).collect();
         self.hear(0, Up::Reply(Reply { id, outcomes, ..Reply::default() }));
     }
 
     /// The labs that a child has been asked for, and has not answered.
-    fn owed_by(&self, child: usize) -> usize {
+    pub fn owed_by(&self, child: usize) -> usize {
         let labs = |down: &Down| if let Down::Request(it) = down { it.targets.len() } else { 0 };
         self.sent[child].iter().map(labs).sum()
     }
@@ -128,7 +133,7 @@ fn query() -> Query {
     Query { key: 50_000_000, charge: 2, peaks }
 }
 
-fn request(labs: u16, spectra: usize) -> Request {
+pub fn request(labs: u16, spectra: usize) -> Request {
     let pin = Pin { deposits: 1, retired: 0, after: 0 };
     Request {
         id: 1,

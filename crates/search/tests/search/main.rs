@@ -19,6 +19,7 @@ mod late_links;
 mod leaf;
 mod long_texts;
 mod lying_lab;
+mod overdue;
 mod quota;
 mod reasons;
 mod renumbering;
