@@ -7,8 +7,9 @@ use tokio::time::{sleep, timeout};
 
 use super::Gateway;
 
-/// Enough for links to the farthest region. If the directory or a lab is down, clients must hear so.
-const LONGEST: Duration = Duration::from_secs(2);
+/// Enough for links to the farthest region. If the directory or a lab is down, clients must hear so
+/// within 2 s, which include the start of the process.
+const LONGEST: Duration = Duration::from_millis(1800);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 pub(super) async fn wait(gateway: &Gateway) {
