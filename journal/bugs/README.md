@@ -25,7 +25,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1032 | [A very thin line to a region carries far less than it could](F1032-thinnest-line-is-mostly-idle.md) |
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F741 | [A far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
-| F1333 | [A lab of three whose peers get no CPU is `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
 | F1334 | [A sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
@@ -910,4 +909,5 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | N9 | [A light crowd on thin links got partial answers in place of refusals](N9-light-crowd-gets-partial-answers.md) |
 | F1331 | [Searches wait for a peer's disk, so a healthy lab of three is `unproven`](F1331-searches-wait-for-a-peers-disk.md) |
 | F1332 | [A slow lab is `stalled` for a moment when its other leaf takes over](F1332-slow-lab-is-stalled-at-the-handover.md) |
+| F1333 | [A lab of three whose peers got no CPU was `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
 | F1430 | [The simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |

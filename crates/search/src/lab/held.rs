@@ -9,7 +9,7 @@ use super::searchable::{Obstacle, SearchableState};
 use crate::tuning::ms;
 use crate::{EraId, Request};
 
-/// A request is held for half of its time, which leaves the rest for another path, and at most this.
+/// A request is held for half of its time, which leaves the rest for an exact pin, and at most this.
 const LONGEST_HOLD: Duration = ms(1000);
 /// That is too little for a leaf to shed anything. A request with little time is late sooner.
 const SILENT_HOLD: Duration = ms(100);
@@ -30,12 +30,15 @@ pub(super) struct Waiting {
 impl Waiting {
     pub fn new(request: Request, round: u64, now: Instant) -> Waiting {
         let budget = ms(request.budget_ms.into());
+        // No other pin would help one that needs the contexts, so it keeps only the time to be searched.
+        let is_filtered = request.params.context.as_ref().is_some_and(|it| !it.keeps_all());
+        let hold = if is_filtered { budget * 7 / 8 } else { budget / 2 };
         Waiting {
             request,
             round,
             expires: now + budget,
             late_at: Some(now + SILENT_HOLD.min(budget / 4)),
-            give_up_at: now + LONGEST_HOLD.min(budget / 2),
+            give_up_at: now + LONGEST_HOLD.min(hold),
         }
     }
 
