@@ -40,3 +40,8 @@ So there were two things to do. Machines were busy, which calls for a cheaper qu
 
 We first meant `bench scale` to time the machines and pass the list around by itself. But every machine must work out the very same plan, also when a mesh is resumed, and one that has heard one time fewer does not. A flag needs no agreement.
 `bench lab --threads` could have given the time, but took 87 s on busy cores, most of it to check answers.
+
+## Eight machines, old and new by turns
+
+The question is how busy real machines are with their true share of the target, now that a query is cheaper, and whether cores that sleep less lose less to their hosts. One machine cannot say, since the stolen time comes from the hosts.
+Two meshes of eight machines run at once, one with 0.4.0 and one with the new code, and then swap.
