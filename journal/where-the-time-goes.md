@@ -44,4 +44,32 @@ We first meant `bench scale` to time the machines and pass the list around by it
 ## Eight machines, old and new by turns
 
 The question is how busy real machines are with their true share of the target, now that a query is cheaper, and whether cores that sleep less lose less to their hosts. One machine cannot say, since the stolen time comes from the hosts.
-Two meshes of eight machines run at once, one with 0.4.0 and one with the new code, and then swap.
+
+We ran two meshes of eight machines side by side, with the command above and seed 3101. The first had 0.4.0 and then e30c0db0, ten minutes later. The second had only e30c0db0. The hosts were far more crowded than in the run above.
+
+| Batches a second, and their mean | 400 of 100 | 400 of 150 | 400 of 200 | 500 of 200 | 400 of 100, with kills |
+|---|---|---|---|---|---|
+| 0.4.0: good, refused | 43%, 54% | 34%, 64% | 28%, 70% | 18%, 77% | 54%, 43% |
+| e30c0db0 | 42%, 53% | 34%, 61% | 29%, 66% | 34%, 64% | 57%, 32% |
+| e30c0db0, on the second mesh | 24%, 68% | 19%, 79% | 23%, 65% | 14%, 80% | 51%, 40% |
+| The labs' CPU for an admitted query, against 0.4.0's | 0.84 | 0.84 | 0.81 | 0.80 | 0.82 |
+| A query on the quicker half of the first mesh, µs | 11.5 | 11.9 | 12.2 | 10.1 | 13.2 |
+| Stolen there, and on its last machine | 7%, 19% | 10%, 34% | 7%, 19% | 7%, 12% | 8%, 38% |
+
+Of 559 spectra checked in the second row, none was wrong. **The query was cheaper, and no more batches were good.** The floor gives the new code less than 2,000 labs would, since only seven labs find its bars.
+
+**Only machines that sleep lose time.** At one moment, eight machines that were filling their labs lost 1 to 4% of their time. Three of the other eight, a fifth busy, lost 20 to 40%. Two that lost over half halted 2,300 and 3,000 times a second, which makes about 1.5 ms for each halt. A sleep of 2 ms overshot by 12 ms at the 99th percentile there.
+But that delay alone does not explain the refusals: the simulation carries the load with four times as much. On the same machines a query's own CPU time doubled too. These guests start with halt polling off, and we left it so.
+
+What we tried on the second mesh, live and at 400 batches of 100, was lost in the hosts' noise:
+
+| | Good, in steps of 15 s |
+|---|---|
+| As it is | 24% in the run above, and 68% |
+| Labs at a niceness of 10 | 47, 35, 58, 54 and 54% |
+| Labs on four cores, and the tiers on two others | 64 and 51% |
+| Labs on six, and the tiers on two | 40 and 46% |
+
+- **Timing the machines first did not help here.** One that took 1.25 times as long as the quickest got four labs, and was then the least busy by far. Who is slow changes within a minute.
+- **The index has grown** from 3,727 to 3,906 MB a lab, and one machine had only 972 MiB left.
+- **We lost the second mesh's first run** to an authority that 0.4.0 had made. The mesh began at level 16, and its labs stayed out. That was a real bug, W342.
