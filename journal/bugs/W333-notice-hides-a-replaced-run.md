@@ -14,4 +14,4 @@ A node vouches for nothing while a notice retires a deposit whose replacement it
 
 ## Tests
 
-`a_notice_lets_no_node_vouch_for_a_run_without_its_replacement`.
+`a_notice_lets_no_node_vouch_for_a_run_without_its_replacement`, and the schedules of `they_do_so_too_if_nodes_hear_of_retirements_by_notices`.

@@ -186,7 +186,7 @@ impl World {
         });
     }
 
-    fn retire(&mut self, node: NodeId) {
+    pub fn retire(&mut self, node: NodeId) {
         let lab = self.nodes[node].lab;
         let history = (1..).zip(self.directory.present_history(lab).to_vec());
         if let Some((number, digest)) =

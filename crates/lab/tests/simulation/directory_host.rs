@@ -111,6 +111,7 @@ impl World {
     ) -> Result<u32, DirectoryError> {
         let confirms = matches!(&change, LabChange::Restore(it, _) | LabChange::TakeOver(it, _) if it.confirms)
             && self.directory.page(lab).is_ok_and(|page| !page.is_confirmed);
+        let retires = matches!(&change, LabChange::Restore(it, _) | LabChange::TakeOver(it, _) if !it.withdrawn.is_empty());
         let outcome =
             self.directory.state.apply(Command::ForLab { lab: LabId(lab as u32), era, change });
         if let Ok(page) = self.directory.page(lab) {
@@ -131,6 +132,9 @@ impl World {
             }
             self.check_chains(lab, &page);
             *self.directory.histories[lab].last_mut().unwrap() = history;
+        }
+        if retires {
+            self.pass_notices_on(lab);
         }
         outcome
     }

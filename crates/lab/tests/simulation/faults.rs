@@ -90,6 +90,7 @@ impl World {
     pub fn heal(&mut self) {
         trace!(self, "the faults end");
         (self.slow_share, self.cuts) = (0.0, Default::default());
+        self.has_notices = false;
         if !self.directory.is_up {
             self.directory.begin_era();
         }

@@ -25,6 +25,7 @@ mod lost_policy;
 mod lost_replacements;
 mod moved_node;
 mod node;
+mod notices;
 mod operator;
 mod rare_faults;
 mod readings;
@@ -214,6 +215,18 @@ fn they_do_so_too_if_runs_are_replaced() {
     ] {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
     }
+}
+
+#[test]
+fn they_do_so_too_if_nodes_hear_of_retirements_by_notices() {
+    let total = run_all(|seed| {
+        let plan = |world: &mut World, length| {
+            world.plan_chains(length);
+            world.plan_notices(length);
+        };
+        run_with(seed, plan).tally
+    });
+    assert!(seeds() != USUAL_SEEDS || total.get("notices") > Some(&1000));
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub struct Running {
     pub requested: BTreeSet<library::Digest>,
     /// When each longer list of retirements came, by the node's clock.
     retirements: Vec<(Instant, usize)>,
+    /// Its status then has retirements whose grace begins only when the ledger has them.
+    has_had_a_notice: bool,
     last_request: u64,
     alarm: Option<Instant>,
 }
@@ -156,6 +158,7 @@ impl World {
             uploads: BTreeMap::new(),
             requested: node.disk.generated.iter().copied().collect(),
             retirements: Vec::new(),
+            has_had_a_notice: false,
             last_request: 0,
             alarm: None,
         });
@@ -231,6 +234,7 @@ impl World {
             running.snapshot_readings = disk.index_readings.clone();
             running.snapshot = contents.clone();
         }
+        running.has_had_a_notice |= matches!(event, Event::Notice(_));
         let is_routine = matches!(event, Event::Timer | Event::SyncRequested);
         let heard = match &event {
             Event::Compared(_, Ok((_, theirs))) | Event::Request(_, Request::Compare(theirs)) => {
@@ -245,7 +249,9 @@ impl World {
         let vouches =
             status.vouches_for.filter(|_| status.vouches_for != running.status.vouches_for);
         let has_changed = std::mem::replace(&mut running.status, status) != running.status;
-        running.check_grace_periods(now.monotonic);
+        if !running.has_had_a_notice {
+            running.check_grace_periods(now.monotonic);
+        }
         if has_changed || !is_routine && self.random.random_ratio(1, 8) {
             running.machine.assert_consistent();
         }

@@ -72,6 +72,7 @@ pub struct World {
     /// The share of messages and of disk operations that take seconds.
     pub slow_share: f64,
     pub has_been_slow: bool,
+    pub has_notices: bool,
     pub tally: Tally,
     pub is_traced: bool,
     tasks: BTreeMap<(Instant, u64), (Process, Task)>,
@@ -102,6 +103,7 @@ impl World {
         World {
             slow_share,
             has_been_slow: slow_share > 0.0,
+            has_notices: false,
             random,
             began: now,
             now,
