@@ -86,6 +86,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W333 | [A notice of retirements made an answer miss a run that had just been replaced](W333-notice-hides-a-replaced-run.md) |
 | N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
 | W295 | [Regionals that were short of CPU gave partial answers, and nobody was refused](W295-avoided-regionals-hide-their-lag.md) |
+| W334 | [An unfinished replacement stayed on the disk after its run was withdrawn](W334-revival-outlasts-its-withdrawal.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |

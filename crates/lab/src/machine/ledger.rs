@@ -161,7 +161,7 @@ impl Ledger {
         self.saved = self.saved.max(self.count().saturating_sub(new as u32));
     }
 
-    /// No answer can have counted a later record, in a lab of one node.
+    /// No later record is known to be on any disk. So in a lab of one node, no answer has counted one.
     pub fn perhaps_published(&self) -> u32 {
         self.saved.max(self.published)
     }

@@ -69,6 +69,7 @@ impl SetAsideReview {
             let is_displaced = inventory.ledger().marks().has(Mark::Displaced(start_of(&digest)));
             let is_free = link.is_none_or(|it| chains.admit(digest, it, true).is_ok());
             let closed = link.filter(|&it| chains.is_closed(it));
+            let skipped = link.and_then(|it| chains.skipped_by(digest, it));
             if is_displaced && is_free && inventory.unnumbered.offer_for_adoption(digest) {
                 turn.wake_at = Some(turn.now.monotonic);
             } else if is_obsolete
@@ -79,6 +80,8 @@ impl SetAsideReview {
                 self.reviewed = None;
             } else if let Some(link) = closed {
                 links.end_later(link);
+            } else if let Some(skipped) = skipped {
+                inventory.ledger_mut().mark(Mark::Closed(skipped));
             }
         }
         if self.discarder.step(services, turn) && !unknown.is_empty() {

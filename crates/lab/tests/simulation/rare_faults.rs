@@ -1,7 +1,8 @@
 //! Scenes that hardly any random schedule reaches.
 
 use directory::LabChange;
-use spectra::LabId;
+use spectra::{LabId, Provenance};
+use spectramesh_lab::machine::Refusal;
 
 use crate::files::{PRECURSORS, digest};
 use crate::replacing::giving;
@@ -56,7 +57,11 @@ fn a_deposed_leader_logs_no_replacement_of_a_record_that_it_has_missed() {
         for (old, new) in [(1, 2), (2, 3)] {
             let link = world.link_to_file(old);
             world.begin_replacing(0, link, new, "");
-            world.run_until(|it| it.first_machine().record_of(&digest(new)).is_some());
+            let is_saved =
+                |it: &World| it.first_machine().link_to(digest(9), digest(new), None, None).is_ok();
+            world.run_until(|it| {
+                it.first_machine().record_of(&digest(new)).is_some() && is_saved(it)
+            });
         }
         let tail = world.directory.backups[EMPTY + 1].ledger(LabId(0), 0).unwrap().deposits;
         let tail = Vec::from_iter(tail.iter().map(|it| it.digest));
@@ -81,4 +86,45 @@ fn a_full_disk_takes_no_number_from_a_deposit_whose_publication_got_no_reply() {
         world.run_for(ms(15_000));
         assert_eq!(world.directory.present_history(0), [1, 2].map(digest));
     }
+}
+
+#[test]
+fn no_revival_builds_on_a_withdrawal_that_a_power_cut_would_undo() {
+    let mut world = lab_of(1);
+    world.save([1]);
+    world.promises[0].asked_to_withdraw.insert(digest(1));
+    world.nodes[0].is_disk_full = true;
+    world.withdraw_number(1, Some(Refusal::Unsaved));
+    let machine = world.first_machine();
+    let revival = machine.revival_of(1).map(|it| it.1);
+    assert_eq!(machine.link_to(digest(2), digest(1), revival, None), Err(Refusal::Unsaved));
+    world.nodes[0].is_disk_full = false;
+    world.run_for(ms(6000));
+    world.replace(1, 2);
+}
+
+#[test]
+fn no_replacement_builds_on_a_record_that_is_on_no_disk() {
+    let mut world = lab_of(1);
+    world.deposit(0, digest(1));
+    world.run_until(|it| !it.directory.present_history(0).is_empty());
+    world.nodes[0].is_disk_full = true;
+    world.run_for(ms(1000));
+    let link = world.first_machine().link_to(digest(2), digest(1), None, None);
+    assert_eq!(link, Err(Refusal::Unsaved));
+}
+
+#[test]
+fn a_withdrawal_erases_an_unfinished_revival_though_the_earlier_withdrawal_is_lost() {
+    let mut world = lab_of(1);
+    world.save([1]);
+    let (backup, mut disks) = world.back_up_all();
+    world.promises[0].asked_to_withdraw.insert(digest(1));
+    world.withdraw_number(1, None);
+    let provenance = Provenance { replaces: Some(world.link_to_file(1)), ..Default::default() };
+    disks.iter_mut().flatten().for_each(|it| it.write_file(digest(2), provenance));
+    world.go_back(backup, disks);
+    world.start_lab();
+    world.withdraw_number(1, None);
+    assert!(world.nodes[0].disk.files.is_empty());
 }

@@ -281,6 +281,13 @@ impl<'a> Chains<'a> {
         self.links_to(old, !is_live).last().expect("there is a first link")
     }
 
+    /// The open link, if the file `new` has a later one. Its closing must then have been lost.
+    pub fn skipped_by(self, new: Digest, link: ShortDigest) -> Option<ShortDigest> {
+        let old =
+            self.named_by(new, link).filter(|old| is_revival(link) && !is_link_to(link, old))?;
+        self.links_to(old.digest, true).last().filter(|&open| open < link)
+    }
+
     /// Whether a record of the file `new` with this link must be from a history that was lost. The node
     /// that withdrew a run may not have known how often its deposit had been kept.
     pub fn is_called_off(self, new: Digest, link: ShortDigest) -> bool {
@@ -301,6 +308,13 @@ impl<'a> Chains<'a> {
     ) -> Result<ShortDigest, Refusal> {
         let link = revival.unwrap_or_else(|| self.open_link(old));
         self.refuse_kept(old, seen_kept)?;
+        // If the record or a closing before this link were lost, no withdrawal would find the file.
+        let is_unsaved = |it| self.ledger.is_unsaved(&Mark::Closed(it).packed());
+        if self.ledger.number_of(&old) > Some(self.ledger.perhaps_published())
+            || revival.is_some() && self.links_to(old, true).any(is_unsaved)
+        {
+            return Err(Refusal::Unsaved);
+        }
         self.admit(new, link, revival.is_some()).map(|()| link)
     }
 

@@ -322,7 +322,12 @@ impl Uploading {
             None => {
                 let chains = services.inventory.chains();
                 let link = |old| chains.link_to(found.next, old, revival, seen.kept);
-                let replaces = replaced.map(link).transpose()?;
+                let replaces = match replaced.map(link).transpose() {
+                    Err(Refusal::Unsaved) if !services.saver.is_failing() => {
+                        return self.judge_again(turn);
+                    }
+                    link => link?,
+                };
                 let step = UploadStep::Stage { digest: found.next, replaces, waived };
                 self.ask(step, Stage::Staging(Some(judged_at)), turn)
             }
