@@ -8,6 +8,16 @@ We first deposited 123 real repeat scans under placeholder peptides. The right p
 
 **Sightings travel as a look-up of spectra.** Every lab gets every spectrum, and its reply is a count that holds the rows. So pins, hedges, policy and budgets have no second copy, and no bin or ceiling has to know of unidentified spectra. The price is that no lab is ruled out.
 Among identified spectra a lab asks the usual kernels for a ranked list above the floor. A list that is not full is every match, and only a query that fills it has all its candidates scored.
+So the list's length decides the cost. These are 1,000 default queries, on a twentieth of the precursors of a generated lab of 20 million, three runs on a shared machine:
+
+| The list's length | Queries that fill it | The processor's time for a query |
+|---|---|---|
+| 100 | 45 | 1.8 to 2.0 ms |
+| 500 | 13 | 0.62 to 0.67 ms |
+| **2,000** | 0 | **0.046 to 0.051 ms** |
+| 8,000 | 0 | 0.050 to 0.051 ms |
+
+The most that a query had was 1,477 matches. A query with more than 2,000 still pays for the scan, which takes about 40 ms here.
 
 `Entry` stays the type of an identified spectrum, and `DepositEntry` is the enum. The main index takes only the first, so the compiler keeps the others out of searches.
 
@@ -60,7 +70,7 @@ The pages are a mean, which the few queries with thousands of matches raise. The
 On a shared disk under a load of 80, an earlier version's median was 29 ms, and its 99th percentile 169 ms.
 
 A run of 24,000 queries on eight threads took 28.5 to 31.1 s cold, and 16.6 to 20.3 s warm. It reads 30 million pages, which is the whole index six times over. Reading that once in order would take 5.5 s, so **a whole run is five times above the disk's roofline.**
-The processor is the limit, at about 5 µs a page. Sorting a run's queries by precursor would let neighbours share their pages, but they reach a lab 200 at a time.
+The processor is the limit, at about 5 µs a page. Adding up 33 postings' steps at once, and decoding only those of open rows, was slower: 7.8 to 8.6 ms a query against 6.9 to 8.0, by turns. Sorting a run's queries by precursor would let neighbours share their pages, but they reach a lab 200 at a time.
 
 ## The log
 

@@ -1,6 +1,6 @@
 //! Every spectrum that reaches a fixed score, which is what sightings count.
 //!
-//! The kernels keep a short ranked list, and skip most candidates when the floor is high. A list
+//! The kernels keep a ranked list, and skip most candidates when the floor is high. A list
 //! that is not full is already every match. Only a query that fills it has all its candidates scored.
 
 use spectra::{Distinct, HitRef, SearchOptions};
@@ -11,8 +11,8 @@ use super::reference::score_candidates;
 use crate::window::Windows;
 use crate::{IndexQuery, Scope, Snapshot, Stopped};
 
-/// The longest list that a search may ask of the kernels.
-const LISTED: u16 = 100;
+/// Few queries have more matches, and a list takes time by the square of its length.
+const LISTED: u16 = 2000;
 
 impl Searcher {
     /// As [`search`](Self::search), but emits every spectrum that scores at least the query's

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use rand::prelude::*;
 use spectra::{
-    Distinct, Entry, FragmentTolerance, HitRef, PackedQuery, Query, SearchOptions, Spectrum,
+    Distinct, Entry, FragmentTolerance, Hit, HitRef, PackedQuery, Query, SearchOptions, Spectrum,
 };
 use spectramesh_index::{Index, IndexQuery, Scope, Tuning};
 
@@ -189,4 +189,45 @@ fn search_damaged(entries: &[Entry], mut query: impl FnMut() -> Query) {
         }
     }
     assert!(hits > 100 && stops > 100, "{hits} hits, {stops} searches stopped");
+}
+
+#[test]
+fn all_matches_come_once_whether_or_not_they_fill_the_list() {
+    let mut random = StdRng::seed_from_u64(1);
+    let kinds = Vec::from_iter((0..40).map(|_| spectrum(&mut random, 3.0)));
+    let query = Query::prepare(&kinds[0]);
+    let packed = pack(&query);
+    let asked =
+        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0, bars: &[] }];
+    let options = SearchOptions {
+        k: u16::MAX,
+        distinct: Distinct::Spectrum,
+        floor: 1,
+        ..SearchOptions::default()
+    };
+    for count in [300, 1999, 2000, 2001, 7000] {
+        let deposits = [library(count, 9, || kinds.choose(&mut random).unwrap().clone())];
+        let expected = BruteForce::new(&deposits).search(Scope::EVERYTHING, &options, &query);
+        assert_eq!(expected.len(), count as usize);
+        let dir = tempfile::tempdir().unwrap();
+        for index in [index_of_sheets(dir.path()), Index::in_memory()] {
+            install(&index, 1, &deposits[0]);
+            for searcher in &mut searchers() {
+                let mut hits = Vec::<Hit>::new();
+                let emit = |_, hit: HitRef<'_>| hits.push(hit.into());
+                searcher
+                    .all_matches(
+                        &index.snapshot(),
+                        Scope::EVERYTHING,
+                        &options,
+                        &asked,
+                        &mut || true,
+                        emit,
+                    )
+                    .unwrap();
+                hits.sort_by_key(Hit::rank);
+                assert!(hits == expected, "{} hits of {count}", hits.len());
+            }
+        }
+    }
 }
