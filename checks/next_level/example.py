@@ -77,7 +77,7 @@ OPTION = [
     at_end_of("api", ["pub struct SearchRequest"], """
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub from_deposit: Option<u32>,"""),
-    after("cli", ["fn repeat_as(&self", "either(", "SearchRequest {"], "from_deposit: given.from_deposit,"),
+    after("client", ["fn repeat_as(&self", "either(", "SearchRequest {"], "from_deposit: given.from_deposit,"),
     at_end_of("search", ["pub struct Selection"], "pub from_deposit: Option<u32>,"),
     after("node", ["fn take(request: &mut SearchRequest)", "{", "Selection {"], "from_deposit: request.from_deposit,"),
     at_end_of("search", ["pub struct BatchParams"], "#[serde(skip)] pub from_deposit: Option<u32>,"),

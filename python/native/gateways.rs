@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use client::Credentials;
+use client::{Credentials, EarlierSearch};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -44,15 +44,32 @@ impl Gateways {
         Ok(to_json(answers))
     }
 
+    /// The `request`, with only those counts of its `after` that still hold, and a warning if it has lost any.
+    fn drop_outdated_counts(&self, py: Python, earlier: &str, request: &str) -> PyResult<Vec<u8>> {
+        let (earlier, mut request) = (from_json::<EarlierSearch>(earlier)?, from_json(request)?);
+        let warning = wait_for(py, earlier.drop_outdated_counts(&mut request, &self.client()?))?;
+        Ok(to_json((request, warning.map_err(raised)?)))
+    }
+
+    /// Why a search after the `earlier` one is void, or null. `later` is its request and its coverage.
+    fn check_counts(&self, py: Python, earlier: &str, later: &str) -> PyResult<Vec<u8>> {
+        let (earlier, (request, now)) = (from_json::<EarlierSearch>(earlier)?, from_json(later)?);
+        answer(py, earlier.check_counts(&request, &now, &self.client()?))
+    }
+
+    /// Why the hits of a repeated search may differ.
+    fn differences(&self, py: Python, earlier: &str, later: &str) -> PyResult<Vec<String>> {
+        let (earlier, (request, now)) = (from_json::<EarlierSearch>(earlier)?, from_json(later)?);
+        wait_for(py, earlier.all_differences(&request, &now, &self.client()?))
+    }
+
     /// `route` is a method, and the path after `/v1/`.
     fn call(&self, py: Python, route: &str, request: &str) -> PyResult<Vec<u8>> {
         let client = self.client()?;
         match route {
-            "POST search" => answer(py, client.search(&from_json(request)?)),
             "GET peptides" => answer(py, client.lookup(&from_json(request)?)),
             "POST peptides" => answer(py, client.lookup_sequences(&from_json(request)?)),
             "GET retired" => answer(py, client.retired_list(&from_json(request)?)),
-            "POST renumbered" => answer(py, client.ask_renumbered(&from_json(request)?)),
             _ => Err(PyValueError::new_err(format!("there is no route {route}"))),
         }
     }

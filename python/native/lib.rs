@@ -2,11 +2,12 @@
 //!
 //! Requests and answers cross as the JSON of the HTTP API, so a new field needs no code here.
 
+mod coverage;
 mod errors;
 mod gateways;
 mod reader;
-mod repetition;
 mod run;
+mod study;
 mod variants;
 mod waiting;
 
@@ -18,16 +19,9 @@ use serde::de::DeserializeOwned;
 mod _native {
     #[pymodule_export]
     use super::{
-        digest, for_sightings, gateways::Gateways, q_values, reader::Reader,
-        repetition::differences, run::Run, variants::Shifts,
+        coverage::repeat, coverage::sum_coverage, digest, gateways::Gateways, reader::Reader,
+        run::Run, study::Study, study::merge, variants::Shifts,
     };
-}
-
-/// The `results` of `POST /v1/q-values`, counted here.
-#[pyfunction]
-fn q_values(py: Python, winners: &str, fdr: f64) -> PyResult<Vec<u8>> {
-    let winners: Vec<api::Winner> = from_json(winners)?;
-    Ok(py.detach(|| to_json(identify::q_values(&winners, fdr))))
 }
 
 /// The answer to `POST /v1/digest`, made here, where no limit on a body holds.
@@ -35,12 +29,6 @@ fn q_values(py: Python, winners: &str, fdr: f64) -> PyResult<Vec<u8>> {
 fn digest(py: Python, request: &str) -> PyResult<Vec<u8>> {
     let request = from_json(request)?;
     py.detach(|| identify::digest_for(&request).map(to_json)).map_err(errors::rejected)
-}
-
-/// The request for sightings that has these options, with its defaults spelt out.
-#[pyfunction]
-fn for_sightings(request: &str) -> PyResult<Vec<u8>> {
-    Ok(to_json(from_json::<api::SearchRequest>(request)?.for_sightings()))
 }
 
 /// Fails as a gateway would for the same text.

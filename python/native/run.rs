@@ -1,10 +1,12 @@
 //! A whole run, which goes on in other threads while Python makes objects of its answers.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
 use api::{MAX_BATCH_SPECTRA, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest};
-use client::run::Batches;
+use client::identification::Scan;
 use client::{Batch, RunPlan};
+use formats::{Acquisition, Format};
 use futures::{StreamExt, TryStreamExt};
 use pyo3::prelude::*;
 use tokio::sync::{mpsc, oneshot};
@@ -12,15 +14,17 @@ use tokio::task::{AbortHandle, JoinHandle};
 
 use crate::errors::{faulty, raised, rejected};
 use crate::gateways::Gateways;
+use crate::study::{Gathered, NO_PANIC, Study};
+use crate::variants::Fields;
 use crate::waiting::{runtime, wait_for};
 use crate::{from_json, reader, to_json};
 
-/// Give it spectra with `push` or a file with `read`, and then take each batch's answer from it.
+/// Give it spectra with `push` or files with `read`, and then take each batch's answer from it.
 #[pyclass]
 pub struct Run {
     /// `None` once all spectra have been given.
     input: Option<Input>,
-    filling: Batch,
+    gathered: Option<Arc<Mutex<Gathered>>>,
     reading: Option<oneshot::Receiver<PyResult<Remarks>>>,
     answers: mpsc::UnboundedReceiver<Result<Vec<u8>, client::Error>>,
     searching: AbortHandle,
@@ -34,42 +38,57 @@ type Remarks = (Vec<String>, Vec<String>);
 
 struct Input {
     batches: mpsc::Sender<Batch>,
-    empty: Batch,
-    size: usize,
+    /// Only for an identification. A spectrum's scan is sent before its batch.
+    scans: Option<std::sync::mpsc::Sender<Scan>>,
+    filling: Batch,
 }
 
 #[pymethods]
 impl Run {
+    /// With a `study`, it is an identification.
     #[new]
-    fn new(gateways: &Gateways, request: &str, parallel: usize, identifies: bool) -> PyResult<Run> {
+    fn new(
+        gateways: &Gateways,
+        request: &str,
+        parallel: usize,
+        study: Option<PyRef<Study>>,
+    ) -> PyResult<Run> {
         let mut request: SearchRequest = from_json(request)?;
-        let (options, empty, size) = match identifies {
-            true => (
-                identify::search_options(&mut request),
-                Batch::with_decoys(0),
-                MAX_IDENTIFY_SPECTRA,
-            ),
-            false => (request.options(), Batch::default(), MAX_BATCH_SPECTRA),
+        let gathered = study.map(|it| it.gathered.clone());
+        let (options, filling) = match gathered {
+            Some(_) => (identify::search_options(&mut request), Batch::with_decoys(0)),
+            None => (request.options(), Batch::default()),
         };
         let (options, client) = (options.map_err(rejected)?, gateways.client()?);
         let plan = RunPlan { parallel, ..RunPlan::new(request) };
         let (batches, mut given) = mpsc::channel(client::BATCHES_READ_AHEAD);
-        let (answered, answers) = mpsc::unbounded_channel();
+        let ((answered, answers), (scans, sent_scans)) =
+            (mpsc::unbounded_channel(), std::sync::mpsc::channel());
+        let to_fill = gathered.clone();
         let searching = runtime()?.spawn(async move {
             let batches = futures::stream::poll_fn(move |context| given.poll_recv(context));
-            let mut answers = match identifies {
-                true => (client.identify_run(batches, &plan, &options))
-                    .map_ok(|(_, mut it)| to_json((take_results(&mut it.search), it)))
+            let mut answers = match to_fill {
+                Some(gathered) => (client.identify_run(batches, &plan, &options))
+                    .map_ok(move |(batch, mut it)| {
+                        gathered
+                            .lock()
+                            .expect(NO_PANIC)
+                            .searched
+                            .add(it.clone(), sent_scans.try_iter());
+                        to_json((batch.file, take_results(&mut it.search), it))
+                    })
                     .boxed(),
-                false => (client.search_run(batches, &plan))
-                    .map_ok(|mut it| to_json((take_results(&mut it.answer), it.answer)))
+                None => (client.search_run(batches, &plan))
+                    .map_ok(|mut it| {
+                        to_json((it.batch.file, take_results(&mut it.answer), it.answer))
+                    })
                     .boxed(),
             };
             while answers.next().await.is_some_and(|answer| answered.send(answer).is_ok()) {}
         });
         Ok(Run {
-            filling: empty.clone(),
-            input: Some(Input { batches, empty, size }),
+            input: Some(Input { batches, scans: gathered.is_some().then_some(scans), filling }),
+            gathered,
             reading: None,
             answers,
             searching: searching.abort_handle(),
@@ -78,33 +97,36 @@ impl Run {
         })
     }
 
-    /// Takes a spectrum that the package has checked. False once the run has failed.
-    fn push(
-        &mut self,
-        py: Python,
-        precursor_mz: f64,
-        mz: Vec<f64>,
-        intensity: Vec<f64>,
-        charge: Option<i64>,
-        id: String,
-    ) -> PyResult<bool> {
-        self.filling.push(
-            0,
-            String::new(),
-            QuerySpectrum { id, precursor_mz, charge, mz, intensity },
-        );
-        match &self.input {
-            Some(input) if self.filling.spectra.len() < input.size => Ok(true),
-            _ => self.send_filled(py),
+    /// Takes a spectrum that the package has checked, at this place of a sample. False once the run has failed.
+    fn push(&mut self, py: Python, place: (usize, u32), spectrum: Fields) -> PyResult<bool> {
+        let ((file, place), (precursor_mz, mz, intensity, charge, id)) = (place, spectrum);
+        let Some(input) = &mut self.input else { return Ok(false) };
+        if let Some(gathered) = &self.gathered {
+            gathered.lock().expect(NO_PANIC).marks[file].add(precursor_mz, &mz, &intensity);
+        }
+        let scan = || Scan {
+            file,
+            place,
+            position: place.into(),
+            number: None,
+            format: Format::Mgf,
+            native_id: format!("index={place}"),
+            precursor_mz,
+            acquisition: Acquisition::default(),
+        };
+        input.scans.iter().for_each(|it| _ = it.send(scan()));
+        match input.add(file, QuerySpectrum { id, precursor_mz, charge, mz, intensity }) {
+            Some(full) => Ok(wait_for(py, input.batches.send(full))?.is_ok()),
+            None => Ok(true),
         }
     }
 
-    fn read(&mut self, path: PathBuf, skips_invalid: bool) {
+    fn read(&mut self, paths: Vec<PathBuf>, skips_invalid: bool) {
         let Some(input) = self.input.take() else { return };
         let ((ended, reading), searching) = (oneshot::channel(), self.searching.clone());
         self.reading = Some(reading);
         std::thread::spawn(move || {
-            ended.send(input.read(&path, skips_invalid).inspect_err(|_| searching.abort())).is_ok()
+            ended.send(input.read(&paths, skips_invalid).inspect_err(|_| searching.abort())).is_ok()
         });
     }
 
@@ -118,10 +140,11 @@ impl Run {
     }
 
     fn __next__(&mut self, py: Python) -> PyResult<Option<Vec<u8>>> {
-        if !self.filling.spectra.is_empty() {
-            self.send_filled(py)?;
+        if let Some(Input { batches, filling, .. }) = self.input.take()
+            && !filling.spectra.is_empty()
+        {
+            let _ = wait_for(py, batches.send(filling))?;
         }
-        self.input = None;
         if let Some(answer) = wait_for(py, self.answers.recv())? {
             return answer.map(Some).map_err(raised);
         }
@@ -133,14 +156,6 @@ impl Run {
             wait_for(py, task)?.expect("a run does not panic");
         }
         Ok(None)
-    }
-}
-
-impl Run {
-    fn send_filled(&mut self, py: Python) -> PyResult<bool> {
-        let Some(input) = &self.input else { return Ok(false) };
-        let batch = std::mem::replace(&mut self.filling, input.empty.clone());
-        Ok(wait_for(py, input.batches.send(batch))?.is_ok())
     }
 }
 
@@ -157,24 +172,51 @@ fn take_results(answer: &mut SearchAnswer) -> Vec<(String, String)> {
 }
 
 impl Input {
-    fn read(&self, path: &Path, skips_invalid: bool) -> PyResult<Remarks> {
-        let mut batches = Batches::new(reader::open(path)?, self.empty.clone(), self.size);
-        let mut skipped = Vec::new();
-        for batch in &mut batches {
-            match batch.map(|batch| self.batches.blocking_send(batch).is_ok()) {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(problem) => {
-                    let fault = reader::describe_skippable(&problem)?;
-                    if !skips_invalid {
-                        return Err(faulty(format!(
-                            "{fault}; skip_invalid=True leaves such spectra out"
-                        )));
+    /// Gives the batch that it fills, or that it ends by being of another file.
+    fn add(&mut self, file: usize, spectrum: QuerySpectrum) -> Option<Batch> {
+        let (empty, size) = match self.scans {
+            Some(_) => (Batch::with_decoys(file), MAX_IDENTIFY_SPECTRA),
+            None => (Batch { file, ..Batch::default() }, MAX_BATCH_SPECTRA),
+        };
+        let ended = (self.filling.file != file)
+            .then(|| std::mem::replace(&mut self.filling, empty.clone()));
+        self.filling.push(0, String::new(), spectrum);
+        let full = (self.filling.spectra.len() == size)
+            .then(|| std::mem::replace(&mut self.filling, empty));
+        ended.filter(|it| !it.spectra.is_empty()).or(full)
+    }
+
+    fn read(mut self, paths: &[PathBuf], skips_invalid: bool) -> PyResult<Remarks> {
+        let (mut skipped, mut warnings) = Remarks::default();
+        for (file, path) in paths.iter().enumerate() {
+            let mut entries = reader::open(path)?;
+            while let Some(entry) = entries.next() {
+                match entry {
+                    Ok(entry) => {
+                        self.scans
+                            .iter()
+                            .for_each(|it| _ = it.send(Scan::of(file, entries.format(), &entry)));
+                        let full = self.add(file, QuerySpectrum::new(entry.id, entry.spectrum));
+                        if full.is_some_and(|it| self.batches.blocking_send(it).is_err()) {
+                            return Ok((skipped, warnings));
+                        }
                     }
-                    skipped.push(fault);
+                    Err(problem) => {
+                        let fault = reader::describe_skippable(&problem)?;
+                        if !skips_invalid {
+                            return Err(faulty(format!(
+                                "{fault}; skip_invalid=True leaves such spectra out"
+                            )));
+                        }
+                        skipped.push(fault);
+                    }
                 }
             }
+            warnings.extend(entries.warnings().iter().map(ToString::to_string));
         }
-        Ok((skipped, batches.warnings().iter().map(ToString::to_string).collect()))
+        if !self.filling.spectra.is_empty() {
+            let _ = self.batches.blocking_send(self.filling);
+        }
+        Ok((skipped, warnings))
     }
 }

@@ -16,13 +16,14 @@ use crate::waiting::PerProcess;
 use crate::{from_json, to_json};
 
 /// The fields of the package's `Spectrum`.
-type Fields = (f64, Vec<f64>, Vec<f64>, Option<i64>, String);
+pub type Fields = (f64, Vec<f64>, Vec<f64>, Option<i64>, String);
 
 #[pyclass]
 pub struct Shifts {
     parents: Parents,
     options: SearchOptions,
-    trials: Vec<(String, ShiftTrial)>,
+    /// Each with its spectrum's file and id.
+    trials: Vec<((Option<String>, String), ShiftTrial)>,
 }
 
 #[pymethods]
@@ -39,15 +40,19 @@ impl Shifts {
     }
 
     /// The spectra to search.
-    fn guess(&mut self, py: Python, spectra: Vec<Fields>) -> PyResult<Vec<Fields>> {
+    fn guess(
+        &mut self,
+        py: Python,
+        spectra: Vec<(Option<String>, Fields)>,
+    ) -> PyResult<Vec<Fields>> {
         static THREADS: PerProcess<Arc<ThreadPool>> = PerProcess::new();
         let threads = THREADS.get(|| {
             Ok(Arc::new(ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?))
         })?;
-        let guess = |(precursor_mz, mz, intensity, charge, id): Fields| {
+        let guess = |(file, (precursor_mz, mz, intensity, charge, id)): (_, Fields)| {
             let query = QuerySpectrum { id, precursor_mz, charge, mz, intensity };
             let (trial, spectra) = ShiftTrial::new(&query, &self.parents, &self.options)?;
-            Some(((query.id, trial), spectra))
+            Some((((file, query.id), trial), spectra))
         };
         let (trials, spectra): (Vec<_>, Vec<Vec<_>>) =
             py.detach(|| threads.install(|| spectra.into_par_iter().filter_map(guess).unzip()));
@@ -60,10 +65,10 @@ impl Shifts {
     fn judge(&self, results: &str) -> PyResult<Vec<u8>> {
         let results: Vec<SpectrumResult> = from_json(results)?;
         let mut rest = &results[..];
-        let found = self.trials.iter().filter_map(|(id, trial)| {
+        let found = self.trials.iter().filter_map(|((file, id), trial)| {
             let it = trial.judge(rest.split_off(..trial.searches)?)?;
             Some(json!({
-                "id": id, "peptide": it.hit.peptide, "delta_mass": it.delta_mass, "site": it.site,
+                "file": file, "id": id, "peptide": it.hit.peptide, "delta_mass": it.delta_mass, "site": it.site,
                 "explanations": it.explanations, "confident": it.is_confident,
                 "first_site": it.sites.0, "last_site": it.sites.1, "shifted_ions": it.shifted_ions,
                 "margin": it.margin, "isotope_error": it.isotope_error, "fasta_peptide": it.unshifted,

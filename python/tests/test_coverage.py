@@ -1,6 +1,9 @@
 """No output calls a run complete, or even, that was not. The gateway's answers are altered to stage that."""
 
 import dataclasses
+import http.server
+import threading
+import urllib.request
 import warnings
 
 import pandas
@@ -82,12 +85,23 @@ def test_the_counts_of_another_era_are_not_trusted(mesh):
         client.search([SPECTRUM], as_of=old)
 
 
-def test_the_counts_of_another_era_hold_if_a_gateway_says_so(mesh, monkeypatch):
-    client = spectramesh.Client(mesh.url, mesh.token)
+def test_the_counts_of_another_era_hold_if_a_gateway_says_so(mesh, request):
+    class Vouching(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body, headers = self.rfile.read(int(self.headers["Content-Length"])), {**self.headers, "accept-encoding": "identity"}
+            if self.path == "/v1/renumbered":
+                answer = b'{"labs": []}'
+            else:
+                with urllib.request.urlopen(urllib.request.Request(mesh.url + self.path, body, headers)) as response:
+                    answer = response.read()
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + answer)
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Vouching)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    request.addfinalizer(server.shutdown)
+    client = spectramesh.Client(f"http://127.0.0.1:{server.server_port}", mesh.token)
     now = client.search([SPECTRUM], deadline_ms=PATIENT)
     old = dataclasses.replace(now, coverage=dataclasses.replace(now.coverage, era="before a restart"))
-    post = Gateways.post
-    monkeypatch.setattr(Gateways, "post", lambda *call: {"labs": []} if call[1] == "renumbered" else post(*call))
     with warnings.catch_warnings():
         warnings.simplefilter("error", UserWarning)
         assert now[0].hits and not client.search([SPECTRUM], after=old, deadline_ms=PATIENT)[0].hits

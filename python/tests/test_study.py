@@ -3,18 +3,22 @@
 import gzip
 import json
 import os
+import pickle
 import random
 import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pandas
+import polars
 import pyarrow.parquet
 import pytest
-from conftest import BINARY, PATIENT, mgf_entry, running
+from conftest import BINARY, PATIENT, eventually, mgf_entry, running
 from playwright.sync_api import expect
+from pyteomics import mgf
 from test_each_file import measured, spectrum, with_this_decoy
 
 import spectramesh
@@ -300,4 +304,95 @@ def test_two_of_the_packages_tables_can_be_read_as_one(study, tmp_path, verb):
         frame.to_parquet(tmp_path / f"{number}.parquet")
     first, second = (pyarrow.parquet.read_schema(tmp_path / f"{number}.parquet") for number in range(2))
     assert first == second and not any("null" in str(it) for it in first.types)
-    assert len(pandas.read_parquet(tmp_path)) == sum(map(len, frames))
+    assert len(pandas.read_parquet(tmp_path)) == len(polars.read_parquet(tmp_path)) == sum(map(len, frames))
+
+
+@pytest.fixture
+def client(study, monkeypatch):
+    monkeypatch.setenv("SPECTRAMESH_URL", ",".join(study.manifest["gateways"]))
+    monkeypatch.setenv("SPECTRAMESH_TOKEN", study.token)
+    return spectramesh.Client()
+
+
+def assert_is_the_commands(frame, name):
+    pandas.testing.assert_frame_equal(frame, pandas.read_parquet(f"joint/{name}.parquet"))
+
+
+def test_the_package_writes_the_commands_folder_and_has_its_tables(client, tmp_path):
+    found = client.identify(FILES, fasta="virus.fasta", background="human.fasta", output=tmp_path, parquet=True, deadline_ms=PATIENT)
+    assert [it for it in os.listdir("joint") if (tmp_path / it).read_bytes() != Path("joint", it).read_bytes()] == []
+    found = pickle.loads(pickle.dumps(found))
+    for name, frame in {"samples": found.samples, "proteins": found.proteins, "peptides": found.study.peptides}.items():
+        assert_is_the_commands(frame, name)
+    columns = ["file", "id", "peptide", "q_value", "identified", "verdict"]
+    pandas.testing.assert_frame_equal(found.to_pandas()[columns], pandas.read_parquet("joint/psms.parquet")[columns])
+    assert any("`background`" in it for it in found.study.warnings)
+
+
+def test_the_package_merges_its_own_runs_with_the_commands(client, parts, tmp_path):
+    client.identify(Path(FILES[0]), fasta="virus.fasta", background="human.fasta", output=tmp_path, deadline_ms=PATIENT)
+    merged = spectramesh.merge([tmp_path, *parts[1:]])
+    assert_is_the_commands(merged.samples, "samples")
+    assert_is_the_commands(merged.psms, "psms")
+    with pytest.raises(ValueError, match="count twice"):
+        spectramesh.merge([tmp_path, parts[0]])
+
+
+@pytest.mark.parametrize("table_of", [pandas.DataFrame, polars.DataFrame])
+def test_a_table_of_spectra_is_judged_as_its_files_are(client, table_of):
+    rows = [
+        {"file": name, "id": it["params"]["title"], "precursor_mz": it["params"]["pepmass"][0], "charge": 2}
+        | {"mz": it["m/z array"].tolist(), "intensity": it["intensity array"].tolist()}
+        for name in FILES
+        for it in mgf.MGF(name)
+    ]
+    found = client.identify(table_of(rows), fasta="virus.fasta", background="human.fasta", deadline_ms=PATIENT)
+    assert_is_the_commands(found.samples, "samples")
+    answer = client.search(table_of([rows[0] | {"charge": None, "id": None}, rows[-1]]), deadline_ms=PATIENT)
+    assert [(it.file, it.id, bool(it.hits)) for it in answer] == [(FILES[0], "index=0", True), (FILES[-1], rows[-1]["id"], True)]
+    with pytest.raises(spectramesh.SpectrumError, match="lacks precursor_mz"):
+        client.search(table_of([{"mz": [1.0], "intensity": [1.0]}]))
+
+
+def test_the_package_searches_several_files_and_spectrum_utils_objects(client):
+    frame = client.search((Path(it) for it in FILES[5:7]), k=1, deadline_ms=PATIENT).to_pandas()
+    assert frame.file.value_counts().to_dict() == {FILES[5]: 41, FILES[6]: 30}
+    found = spectrum(HOST["H1"][0])
+    one = SimpleNamespace(identifier="a", precursor_charge=2, **found)
+    assert [(it.id, it.hits[0].peptide) for it in client.search(one, deadline_ms=PATIENT)] == [("a", HOST["H1"][0])]
+
+
+def test_the_package_refuses_before_it_searches(client, monkeypatch):
+    for error, words, arguments in [
+        (spectramesh.SpectrumError, "count twice", {"spectra": [FILES[0], FILES[0]]}),
+        (FileNotFoundError, "absent.mgf", {"spectra": [FILES[0], "absent.mgf"]}),
+        (FileNotFoundError, "given with `fasta`", {"spectra": FILES[0], "fasta": "absent.fasta"}),
+        (ValueError, "not a FASTA file", {"spectra": FILES[0], "fasta": FILES[1]}),
+        (ValueError, "only with `fasta`", {"spectra": FILES[0], "background": "human.fasta"}),
+    ]:
+        with pytest.raises(error, match=words):
+            spectramesh.Client("http://127.0.0.1:9", "token", patience=0).identify(**arguments)
+    with pytest.raises(ValueError, match="needs `fasta`"):
+        _ = client.identify(FILES[0], deadline_ms=PATIENT).samples
+    monkeypatch.delenv("SPECTRAMESH_TOKEN")
+    with pytest.raises(ValueError, match="SPECTRAMESH_TOKEN"):
+        spectramesh.Client()
+
+
+@pytest.mark.filterwarnings("ignore::spectramesh.PartialAnswerWarning")
+def test_the_package_warns_that_the_budget_will_not_last(study):
+    study.run("policy", "allow", "researcher-0002", "--lab", "lab-0001")
+    study.run("policy", "budget", 1, "--lab", "lab-0001")
+    with pytest.warns(spectramesh.BudgetWarning, match="left at lab-0001"):
+        spectramesh.Client(study.url, study.manifest["researchers"][2]["token"]).identify(FILES[6:10], deadline_ms=PATIENT)
+
+
+def test_the_package_notices_a_context_that_is_corrected_during_a_run(study, client):
+    def corrected_midway():
+        yield spectrum(HOST["H1"][0])
+        study.run("lab", "context", 1, "--origin", "synthetic", "--lab", "lab-0001")
+        eventually(lambda: client.lookup(VIRUS["absent"][0], where=where, deadline_ms=PATIENT).labs, "the correction has effect")
+
+    where = {"origin": "synthetic"}
+    with pytest.warns(spectramesh.UnevenCoverageWarning, match="corrected during the run.*lab-0001"):
+        assert client.identify(corrected_midway(), where=where, deadline_ms=PATIENT).coverage.uneven

@@ -1,187 +1,46 @@
-//! An earlier search's JSON: repeating that search with `--as-of`, and going on from it with `--after`.
+//! The file given with `--as-of` or `--after`, and what the commands say about it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::BufReader;
+use std::ops::Deref;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use api::{Coverage, SearchRequest};
-use client::{Credentials, Gateways, RepeatedSearch, RunSummary};
-use serde::Deserialize;
-use serde_json::{Map, Value};
+use client::{Credentials, Gateways};
 
-/// What is needed of the output of `search`, of `identify`'s summary, or of a gateway's answer.
-#[derive(Deserialize)]
-pub struct EarlierSearch {
-    pub coverage: Coverage,
-    /// A gateway's answer has none.
-    #[serde(default, alias = "settings")]
-    options: Option<SavedOptions>,
-    #[serde(default)]
-    uneven_coverage: bool,
-    /// Files written before `uneven_coverage` existed show it only here.
-    #[serde(default)]
-    batches: Vec<EarlierBatch>,
-    variants: Option<EarlierVariants>,
-}
+use crate::output::warn;
 
-/// The second search of `identify --variants`.
-#[derive(Deserialize)]
-struct EarlierVariants {
-    coverage: Coverage,
-    spectra: usize,
-}
+pub struct EarlierSearch(client::EarlierSearch);
 
-#[derive(Deserialize)]
-struct EarlierBatch {
-    coverage: Coverage,
-}
+impl Deref for EarlierSearch {
+    type Target = client::EarlierSearch;
 
-#[derive(Deserialize)]
-#[serde(try_from = "Map<String, Value>")]
-struct SavedOptions {
-    /// Without spectra.
-    request: SearchRequest,
-    fdr: Option<f64>,
-}
-
-impl TryFrom<Map<String, Value>> for SavedOptions {
-    type Error = serde_json::Error;
-
-    /// An option that this version does not know is an error, since the search could not be repeated.
-    fn try_from(mut saved: Map<String, Value>) -> Result<Self, Self::Error> {
-        let fdr = saved.get("fdr").and_then(Value::as_f64);
-        saved.retain(|name, _| !client::identification::Settings::OWN_FIELDS.contains(&&**name));
-        saved.insert("spectra".to_owned(), Value::Array(Vec::new()));
-        Ok(SavedOptions { request: serde_json::from_value(saved.into())?, fdr })
+    fn deref(&self) -> &Self::Target {
+        &self.0
     }
 }
 
 impl EarlierSearch {
-    fn read(path: &Path) -> anyhow::Result<EarlierSearch> {
-        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        serde_json::from_reader(BufReader::new(file)).with_context(|| {
-            format!("{} is not a search's JSON; `search -o FILE.json` writes one", path.display())
-        })
-    }
-
     pub fn read_to_repeat(path: &Path) -> anyhow::Result<EarlierSearch> {
-        let earlier = EarlierSearch::read(path)?;
+        let earlier = read(path)?;
         let covered = &earlier.coverage.covered;
         ensure!(!covered.is_empty(), "the search in {} covered no lab", path.display());
-        Ok(earlier)
+        Ok(EarlierSearch(earlier))
     }
 
     pub fn read_to_go_on_from(path: &Path) -> anyhow::Result<EarlierSearch> {
-        EarlierSearch::read(path).map(EarlierSearch::with_variants_as_a_batch)
+        Ok(EarlierSearch(read(path)?.with_variants_as_a_batch()))
     }
 
-    /// Its coverage is then what both searches covered.
-    fn with_variants_as_a_batch(mut self) -> EarlierSearch {
-        if let Some(variants) = self.coverage_of_variants() {
-            self.coverage = RunSummary::common_coverage([&self.coverage, variants]);
-        }
-        self
-    }
-
-    fn coverage_of_variants(&self) -> Option<&Coverage> {
-        self.variants.as_ref().filter(|it| it.spectra > 0).map(|it| &it.coverage)
-    }
-
-    /// The false discovery rate, if it was an identification.
-    pub fn fdr(&self) -> Option<f64> {
-        self.options.as_ref()?.fdr
-    }
-
-    /// The earlier search, but for the options that `given` has.
-    pub fn repeat(&self, given: SearchRequest) -> SearchRequest {
-        self.repeat_as(false, given)
-    }
-
-    pub fn repeat_for_sightings(&self, given: SearchRequest) -> SearchRequest {
-        self.repeat_as(true, given).for_sightings()
-    }
-
-    /// Of the other kind of request, only the choice of deposits is taken over.
-    fn repeat_as(&self, is_for_sightings: bool, given: SearchRequest) -> SearchRequest {
-        let mut saved = self.options.as_ref().map(|it| it.request.clone()).unwrap_or_default();
-        if saved.is_for_sightings() != is_for_sightings {
-            saved =
-                SearchRequest { after: saved.after, filter: saved.filter, ..Default::default() };
-        }
-        // A tolerance in either unit replaces the saved one.
-        let either = |given, saved| if given == (None, None) { saved } else { given };
-        let (precursor_ppm, precursor_da) = either(
-            (given.precursor_ppm, given.precursor_da),
-            (saved.precursor_ppm, saved.precursor_da),
-        );
-        let (fragment_ppm, fragment_da) = either(
-            (given.fragment_ppm, given.fragment_da),
-            (saved.fragment_ppm, saved.fragment_da),
-        );
-        SearchRequest {
-            spectra: given.spectra,
-            k: given.k.or(saved.k),
-            distinct: given.distinct.or(saved.distinct),
-            precursor_ppm,
-            precursor_da,
-            isotope_errors: given.isotope_errors.or(saved.isotope_errors),
-            fragment_da,
-            fragment_ppm,
-            min_score: given.min_score.or(saved.min_score),
-            min_matched_peaks: given.min_matched_peaks.or(saved.min_matched_peaks),
-            deadline_ms: given.deadline_ms.or(saved.deadline_ms),
-            // The earlier choice of labs is in its coverage.
-            labs: given.labs,
-            exclude_labs: given.exclude_labs,
-            is_named_only: given.is_named_only,
-            as_of: Some(self.coverage.covered.clone()),
-            after: given.after.or(saved.after),
-            filter: given.filter.or(saved.filter),
-            context: given.context.or(saved.context),
-        }
-    }
-
-    /// Takes out of `after` the labs whose counts may no longer mean the same deposits. That is all
-    /// of them if this search's filter may have left out a deposit that `request` wants.
     pub fn drop_outdated_counts(
         &self,
         request: &mut SearchRequest,
         credentials: &Credentials,
     ) -> anyhow::Result<()> {
-        if !self.has_searched_all_that_matches(request) {
-            request.after = None;
-            let cause = match self.options {
-                Some(_) => {
-                    "the earlier search's --where may have left out some that are wanted now"
-                }
-                None => {
-                    "the earlier search's file does not say whether it had a --where; \
-                     `search -o FILE.json` writes one that does"
-                }
-            };
-            eprintln!("warning: in spite of --after, all deposits are searched, because {cause}");
-            return Ok(());
-        }
-        let now = ask(credentials, async |it| it.current_coverage(request.deadline_ms).await)?;
-        let Some(after) = &mut request.after else { return Ok(()) };
-        let labs = self.renumbered(after, &now, credentials)?;
-        if !labs.is_empty() {
-            after.retain(|lab, _| !labs.contains(lab));
-            let cause = describe_restore(labs);
-            eprintln!("warning: in spite of --after, all deposits are searched where {cause}");
-        }
+        let warning = ask(credentials, async |it| self.0.drop_outdated_counts(request, &it).await)?;
+        warning.into_iter().for_each(warn);
         Ok(())
-    }
-
-    /// Two spellings of one term count as different, which costs only a wider search.
-    fn has_searched_all_that_matches(&self, request: &SearchRequest) -> bool {
-        let Some(saved) = &self.options else { return self.has_bare_counts() };
-        saved.request.filter.iter().flatten().all(|(field, allowed)| {
-            let wanted = request.filter.as_ref().and_then(|filter| filter.get(field));
-            wanted.is_some_and(|wanted| wanted.iter().all(|value| allowed.contains(value)))
-        })
     }
 
     /// Fails if numbers were given again while the deposits after this search's were being searched.
@@ -191,66 +50,33 @@ impl EarlierSearch {
         coverage: &Coverage,
         credentials: &Credentials,
     ) -> anyhow::Result<()> {
-        let Some(after) = &request.after else { return Ok(()) };
-        let labs = self.renumbered(after, coverage, credentials)?;
-        ensure!(
-            labs.is_empty(),
-            "--after may have missed deposits, because {}; search again",
-            describe_restore(labs)
-        );
-        Ok(())
-    }
-
-    fn renumbered(
-        &self,
-        counts: &BTreeMap<String, u32>,
-        now: &Coverage,
-        credentials: &Credentials,
-    ) -> anyhow::Result<BTreeSet<String>> {
-        if !self.is_of_other_era(now) {
-            return Ok(BTreeSet::new());
+        match ask(credentials, async |it| self.0.check_counts(request, coverage, &it).await)? {
+            Some(failure) => bail!(failure),
+            None => Ok(()),
         }
-        let (then, now) = (self.coverage.era.as_deref(), now.era.as_deref());
-        ask(credentials, async |it| it.renumbered(counts, then, now).await)
     }
 
-    /// They are taken on trust, as the API takes them.
-    fn has_bare_counts(&self) -> bool {
-        self.coverage.era.is_none() && self.options.is_none()
-    }
-
-    /// A search that an earlier release saved has no era, but an upgrade begins one.
-    fn is_of_other_era(&self, now: &Coverage) -> bool {
-        !self.has_bare_counts() && self.coverage.era != now.era
-    }
-
-    /// Says why a repeated search may not have the same hits. Its coverage already names the labs
-    /// that are missing.
     pub fn warn_of_differences(
         &self,
         request: &SearchRequest,
         coverage: &Coverage,
         credentials: &Credentials,
     ) {
-        let restore = match self.renumbered(&self.coverage.covered, coverage, credentials) {
-            Ok(labs) => (!labs.is_empty()).then(|| describe_restore(labs)),
-            Err(error) => Some(format!("no gateway said what a restart has kept: {error}")),
-        };
-        for cause in self.differences(request, coverage).into_iter().chain(restore) {
-            eprintln!("warning: the hits may differ from the earlier search's, because {cause}");
+        let causes =
+            ask(credentials, async |it| Ok(self.all_differences(request, coverage, &it).await));
+        for cause in
+            causes.unwrap_or_else(|error| vec![format!("no gateway could be asked: {error}")])
+        {
+            warn(format!("the hits may differ from the earlier search's, because {cause}"));
         }
     }
+}
 
-    fn differences(&self, request: &SearchRequest, coverage: &Coverage) -> Vec<String> {
-        let mut parts =
-            self.batches.iter().map(|it| &it.coverage).chain(self.coverage_of_variants());
-        let earlier = RepeatedSearch {
-            options: self.options.as_ref().map(|saved| &saved.request),
-            coverage: &self.coverage,
-            is_uneven: self.uneven_coverage || parts.any(|it| it.covered != self.coverage.covered),
-        };
-        earlier.differences(request, coverage, "--as-of", "its file")
-    }
+fn read(path: &Path) -> anyhow::Result<client::EarlierSearch> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_reader(BufReader::new(file)).with_context(|| {
+        format!("{} is not a search's JSON; `search -o FILE.json` writes one", path.display())
+    })
 }
 
 fn ask<T>(
@@ -259,64 +85,4 @@ fn ask<T>(
 ) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     Ok(runtime.block_on(call(Gateways::new(credentials.clone())?))?)
-}
-
-fn describe_restore(labs: BTreeSet<String>) -> String {
-    let labs = Vec::from_iter(labs).join(", ");
-    format!("the directory may have been restored since, and have given numbers again: {labs}")
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    fn earlier(mut file: Value) -> EarlierSearch {
-        file["coverage"] = json!({"covered": {"hill": 2}, "missing": {}});
-        serde_json::from_value(file).unwrap()
-    }
-
-    #[test]
-    fn a_flag_replaces_the_saved_option_and_is_a_difference() {
-        let earlier = earlier(json!({"options": {"k": 3, "precursor_da": 2.0}}));
-        let same = earlier.repeat(SearchRequest::default());
-        assert!(earlier.differences(&same, &earlier.coverage).is_empty());
-        let other =
-            earlier.repeat(SearchRequest { precursor_ppm: Some(5.0), ..Default::default() });
-        assert_eq!((other.k, other.precursor_ppm, other.precursor_da), (Some(3), Some(5.0), None));
-        assert_eq!(earlier.differences(&other, &earlier.coverage).len(), 1);
-    }
-
-    #[test]
-    fn uneven_batches_and_a_later_retirement_are_differences() {
-        let earlier = earlier(json!({"settings": {"fdr": 0.05}, "uneven_coverage": true}));
-        let retiring = |deposit| Coverage {
-            covered: [("hill".to_owned(), 3)].into(),
-            retired: [("hill".to_owned(), vec![deposit])].into(),
-            ..Coverage::default()
-        };
-        let request = earlier.repeat(SearchRequest::default());
-        assert_eq!(earlier.differences(&request, &retiring(3)).len(), 1);
-        assert_eq!(earlier.differences(&request, &retiring(2)).len(), 2);
-    }
-
-    #[test]
-    fn bare_counts_are_of_no_other_era() {
-        let now = Coverage { era: Some("now".into()), ..Coverage::default() };
-        assert!(!earlier(json!({})).is_of_other_era(&now));
-        assert!(earlier(json!({"options": {}})).is_of_other_era(&now));
-    }
-
-    #[test]
-    fn a_search_goes_on_from_what_the_variants_covered_too() {
-        let counts = |spectra: usize, covered: Value, missing: Value| {
-            let coverage = json!({"covered": covered, "missing": missing});
-            let run = earlier(json!({"variants": {"spectra": spectra, "coverage": coverage}}));
-            json!(run.with_variants_as_a_batch().coverage.covered)
-        };
-        assert_eq!(counts(5, json!({}), json!({"hill": "declined"})), json!({}));
-        assert_eq!(counts(5, json!({"hill": 3}), json!({})), json!({"hill": 2}));
-        assert_eq!(counts(0, json!({}), json!({})), json!({"hill": 2}));
-    }
 }

@@ -100,8 +100,7 @@ pub fn shortfall(budgets: &Budgets, request: &SearchRequest, cost: Cost) -> Opti
     };
     Some(format!(
         "Your daily budget will not last. This run takes up to {} spectra of it, and {left} are left \
-         at {}{others}. Such a lab will decline the rest until 00:00 UTC. With --require-complete, \
-         the same command finishes the run then. For more, ask the lab to trust you.",
+         at {}{others}. Such a lab will decline the rest until 00:00 UTC. For more, ask the lab to trust you.",
         cost.total(),
         printable(lab),
     ))

@@ -18,6 +18,8 @@ mod contexts;
 mod corrections;
 #[cfg(feature = "native")]
 mod credentials;
+#[cfg(feature = "native")]
+mod earlier_search;
 mod error;
 #[cfg(feature = "native")]
 mod failover;
@@ -35,6 +37,7 @@ pub mod proteins;
 mod proxied;
 #[cfg(feature = "native")]
 mod renumbering;
+#[cfg(feature = "native")]
 mod repetition;
 #[cfg(not(target_family = "wasm"))]
 pub mod report;
@@ -63,6 +66,8 @@ pub use contexts::{
 pub use corrections::{FilterNews, FilterWatch};
 #[cfg(feature = "native")]
 pub use credentials::{Credentials, RetryListener};
+#[cfg(feature = "native")]
+pub use earlier_search::EarlierSearch;
 pub use error::Error;
 #[cfg(feature = "native")]
 pub use gateways::Gateways;
@@ -70,7 +75,6 @@ pub use gateways::Gateways;
 pub use health::{Health, ask_health};
 #[cfg(feature = "native")]
 pub use lab::{Lab, Upload};
-pub use repetition::RepeatedSearch;
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 #[cfg(feature = "native")]
 pub use sequences::SequenceRun;

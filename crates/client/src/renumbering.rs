@@ -26,11 +26,9 @@ impl Gateways {
             None if then != now => return Ok(counts.into_keys().collect()),
             _ => return Ok(BTreeSet::new()),
         };
-        Ok(self.ask_renumbered(&RenumberedRequest { eras, counts }).await?.labs)
-    }
-
-    /// `POST /v1/renumbered`, as it is.
-    pub async fn ask_renumbered(&self, request: &RenumberedRequest) -> Result<Renumbered, Error> {
-        self.post("renumbered", request, TIMEOUT).await
+        Ok(self
+            .post::<Renumbered>("renumbered", &RenumberedRequest { eras, counts }, TIMEOUT)
+            .await?
+            .labs)
     }
 }

@@ -12,30 +12,24 @@ pub struct RepeatedSearch<'a> {
 }
 
 impl RepeatedSearch<'_> {
-    /// The causes, in words. `flag` and `source` are what the user calls `as_of` and what it was given.
-    pub fn differences(
-        &self,
-        request: &SearchRequest,
-        now: &Coverage,
-        flag: &str,
-        source: &str,
-    ) -> Vec<String> {
+    /// The causes, in words.
+    pub fn differences(&self, request: &SearchRequest, now: &Coverage) -> Vec<String> {
         let mut causes = Vec::new();
         let matching = |request: &SearchRequest| {
             let filter = ContextFilter::from_map(&request.filter.clone().unwrap_or_default());
             (request.options().ok(), request.min_matched_peaks, request.after.clone(), filter.ok())
         };
         match self.options {
-            None => causes.push(format!("{source} does not say which options it had")),
+            None => causes.push("its file does not say which options it had".to_owned()),
             Some(saved) if matching(saved) != matching(request) => {
-                causes.push(format!("the options are not those saved in {source}"));
+                causes.push("the options are not those saved in its file".to_owned());
             }
             Some(_) => {}
         }
         if self.is_uneven {
-            causes.push(format!(
-                "its batches did not all cover the same deposits, and {flag} searches only those \
-                 that all of them covered"
+            causes.push(String::from(
+                "its batches did not all cover the same deposits, and --as-of searches only those \
+                 that all of them covered",
             ));
         }
         let mut name_labs = |what: &str, is_named: &dyn Fn(&str) -> bool| {
@@ -44,7 +38,7 @@ impl RepeatedSearch<'_> {
             causes.extend((!labs.is_empty()).then(|| format!("{what}: {labs}")));
         };
         // An answer lists only members, so it can be complete without a lab that `as_of` names.
-        name_labs(&format!("{flag} names labs that are no longer members"), &|lab| !now.lists(lab));
+        name_labs("--as-of names labs that are no longer members", &|lab| !now.lists(lab));
         name_labs("labs have retired deposits since", &|lab| {
             self.coverage.may_have_lost_deposits(lab, now)
         });

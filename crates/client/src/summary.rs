@@ -102,11 +102,41 @@ impl RunSummary {
         run.coverage
     }
 
-    pub fn add(&mut self, answer: &SearchAnswer) {
-        self.add_coverage(&answer.coverage, answer.results.len());
-        if answer.status == Status::Partial {
+    /// For each lab, those of the run's retired deposits that one of its `batches` has searched.
+    pub fn searched_though_retired<'a>(
+        &self,
+        batches: impl IntoIterator<Item = &'a Coverage>,
+    ) -> BTreeMap<String, BTreeSet<u32>> {
+        let mut searched = BTreeMap::<_, BTreeSet<_>>::new();
+        for batch in batches {
+            let lists = self
+                .coverage
+                .retired
+                .iter()
+                .filter(|(lab, all)| batch.retired_count(lab) < all.len());
+            for (lab, all) in lists {
+                let known = BTreeSet::from_iter(batch.retired.get(lab).into_iter().flatten());
+                for deposit in all
+                    .iter()
+                    .filter(|it| Some(*it) <= batch.covered.get(lab) && !known.contains(it))
+                {
+                    searched.entry(lab.clone()).or_default().insert(*deposit);
+                }
+            }
+        }
+        searched
+    }
+
+    /// For a batch of so many `spectra`, whose results are of no concern.
+    pub fn add_without_results(&mut self, status: Status, coverage: &Coverage, spectra: usize) {
+        self.add_coverage(coverage, spectra);
+        if status == Status::Partial {
             self.status = Status::Partial;
         }
+    }
+
+    pub fn add(&mut self, answer: &SearchAnswer) {
+        self.add_without_results(answer.status, &answer.coverage, answer.results.len());
         self.contacts.extend(answer.contacts.clone());
         let found = answer.results.iter().filter(|it| it.hits.len() + it.sightings.len() > 0);
         self.spectra_with_hits += found.count();

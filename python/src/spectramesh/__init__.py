@@ -3,15 +3,17 @@
 from .answer import Answer, Coverage, Hit, Result
 from .client import Client
 from .context import ContextCount
-from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable, UnevenCoverageWarning
+from .errors import BudgetWarning, MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable, UnevenCoverageWarning
 from .identification import Identifications, Match
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 from .sightings import Sighting, Sightings, SightingsResult
 from .spectra import Spectrum
+from .study import MergedStudy, Study, merge
 from .variants import Variant, Variants
 
 __all__ = [
     "Answer",
+    "BudgetWarning",
     "Client",
     "ContextCount",
     "Coverage",
@@ -19,6 +21,7 @@ __all__ = [
     "Identifications",
     "Lookup",
     "Match",
+    "MergedStudy",
     "MeshError",
     "PartialAnswerWarning",
     "ProteinLookup",
@@ -31,8 +34,10 @@ __all__ = [
     "SightingsResult",
     "Spectrum",
     "SpectrumError",
+    "Study",
     "Unavailable",
     "UnevenCoverageWarning",
     "Variant",
     "Variants",
+    "merge",
 ]

@@ -5,9 +5,11 @@ from __future__ import annotations
 import json
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import asdict, dataclass, field, fields
+from dataclasses import asdict, dataclass, field, fields, replace
+from itertools import groupby
 from typing import TYPE_CHECKING, Any
 
+from . import _native
 from .context import FIELDS, Context
 from .tables import Columns, Kind, frame_of, kinds
 
@@ -62,26 +64,17 @@ class Coverage:
     @classmethod
     def common_to(cls, batches: Sequence[Coverage]) -> Coverage:
         """What holds for every batch: a lab that any of them missed is missing."""
-        missing = {lab: why for batch in batches for lab, why in batch.missing.items()}
-        declined = {lab: why for batch in batches for lab, why in batch.declined.items()}
-        missing |= dict.fromkeys(declined, "declined")
-        named = {lab for batch in batches for lab in batch.covered} - missing.keys()
-        covered = {lab: min(batch.covered.get(lab, 0) for batch in batches) for lab in sorted(named)}
-        retired, omitted = _all_retired(batches)
-        stale = any(batch.stale_members for batch in batches)
-        eras = {batch.era for batch in batches}
-        era = None if None in eras else ",".join(sorted({name for one in eras if one for name in one.split(",")}))
-        uneven = len(eras) > 1 or any(batch._searched() != batches[0]._searched() for batch in batches[1:])
-        meanwhile = {lab: late for lab, deposits in retired.items() if (late := _searched(batches, lab, deposits))}
-        complete = all(batch.complete for batch in batches)
-        return cls(complete, covered, missing, retired, declined, stale, uneven, meanwhile, omitted, era)
+        # Most batches have the coverage of the one before.
+        distinct = [batch for batch, _ in groupby(batches)]
+        summary, meanwhile = json.loads(_native.sum_coverage(json.dumps([[it.status, it._as_sent()] for it in distinct])))
+        declined = {lab: why for batch in distinct for lab, why in batch.declined.items()}
+        return replace(cls._of(summary), declined=declined, uneven=summary.get("uneven_coverage", False), retired_meanwhile=meanwhile)
+
+    def _as_sent(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name in ("covered", "missing", "retired", "retired_omitted", "stale_members", "era")}
 
     def _retired_count(self, lab: str) -> int:
         return int(self.retired_omitted[lab]["count"]) if lab in self.retired_omitted else len(self.retired.get(lab, ()))
-
-    def _searched(self) -> dict[str, tuple[int, int]]:
-        """A lab's list of retired deposits only grows, so its length tells it from another."""
-        return {lab: (count, self._retired_count(lab)) for lab, count in self.covered.items()}
 
     @property
     def has_all_wanted(self) -> bool:
@@ -112,30 +105,6 @@ class Coverage:
         """What a row of a table says about its batch, and about the `run`."""
         cells = [self.status, ",".join(self.missing), self.stale_members, run.uneven]
         return dict(zip(COVERAGE_COLUMNS, cells))
-
-
-def _all_retired(batches: Sequence[Coverage]) -> tuple[dict[str, list[int]], dict[str, Mapping[str, Any]]]:
-    """The `retired` and `retired_omitted` of a run. A lab is in the one that knows of more deposits."""
-    retired: dict[str, list[int]] = {}
-    omitted: dict[str, Mapping[str, Any]] = {}
-    for batch in batches:
-        for lab, deposits in batch.retired.items():
-            retired[lab] = sorted({*retired.get(lab, ()), *deposits})
-        for lab, stand_in in batch.retired_omitted.items():
-            omitted[lab] = max(omitted.get(lab, stand_in), stand_in, key=lambda one: one["count"])
-    omitted = {lab: one for lab, one in omitted.items() if one["count"] > len(retired.get(lab, ()))}
-    return {lab: deposits for lab, deposits in retired.items() if lab not in omitted}, omitted
-
-
-def _searched(batches: Sequence[Coverage], lab: str, deposits: Sequence[int]) -> list[int]:
-    """Those of a lab's deposits that some batch has searched."""
-    searched: set[int] = set()
-    for batch in batches:
-        if batch._retired_count(lab) >= len(deposits):
-            continue
-        unretired = set(deposits).difference(batch.retired.get(lab, ()))
-        searched.update(deposit for deposit in unretired if deposit <= batch.covered.get(lab, 0))
-    return sorted(searched)
 
 
 @dataclass(frozen=True)
@@ -175,6 +144,8 @@ class Result:
     id: str
     hits: Sequence[Hit]
     coverage: Coverage
+    #: The spectrum's file as it was given, or its table's value of `file`.
+    file: str | None = field(default=None, compare=False)
 
     @classmethod
     def _all_of(cls, batch: Mapping[str, Any]) -> list[Result]:
@@ -183,7 +154,7 @@ class Result:
         results = []
         for id, lines in batch["results"]:
             results.append(object.__new__(cls))
-            vars(results[-1]).update(id=id, coverage=None, _unread=_UnreadHits(lines, of_labs))
+            vars(results[-1]).update(id=id, coverage=None, file=batch["file"], _unread=_UnreadHits(lines, of_labs))
         return results
 
     def _hit(self, place: int) -> Hit:
@@ -261,7 +232,7 @@ class Answer:
         import pandas
 
         columns = {column.name: _HIT_KINDS.get(column.name, "text") for column in fields(Hit) if column.name != "context"}
-        frame = frame_of_findings([(it.id, it.coverage, it.hits) for it in self.results], self.coverage, columns)
+        frame = frame_of_findings([(it, it.hits) for it in self.results], self.coverage, columns)
         ranks: list[int | None] = []
         for result in self.results:
             ranks += range(1, len(result.hits) + 1) or [None]
@@ -269,16 +240,16 @@ class Answer:
         return frame
 
 
-def frame_of_findings(results: Sequence[tuple[str, Coverage, Sequence[Any]]], run: Coverage, columns: Mapping[str, Kind]) -> pandas.DataFrame:
-    """Each result is an id, its coverage, and what was found. `columns` are the fields of that, each with its kind."""
+def frame_of_findings(results: Sequence[tuple[Any, Sequence[Any]]], run: Coverage, columns: Mapping[str, Kind]) -> pandas.DataFrame:
+    """Each result comes with what was found. `columns` are the fields of that, each with its kind."""
     # Column by column, since a dictionary for each row would take more memory than the hits do.
     rows: list[Any] = []
     places: list[int] = []
-    for place, (_, _, found) in enumerate(results):
+    for place, (_, found) in enumerate(results):
         rows += found or [None]
         places += [place] * (len(found) or 1)
-    of_queries = [{"id": id, **coverage._columns(run)} for id, coverage, _ in results]
-    shared = {name: (COVERAGE_KINDS.get(name, "text"), [of_queries[place][name] for place in places]) for name in ["id", *COVERAGE_COLUMNS]}
+    of_queries = [{"id": it.id, "file": it.file, **it.coverage._columns(run)} for it, _ in results]
+    shared = {name: (COVERAGE_KINDS.get(name, "text"), [of_queries[place][name] for place in places]) for name in ["id", *COVERAGE_COLUMNS, "file"]}
     own = {name: (kind, [row and getattr(row, name) for row in rows]) for name, kind in columns.items()}
     contexts = [row.context if row else None for row in rows]
     of_contexts: Columns = {name: ("text", [context.get(name) if context else None for context in contexts]) for name in FIELDS}

@@ -13,18 +13,24 @@ from typing import Any, Literal
 
 from . import _native
 from .answer import Answer, Coverage, Result
-from .context import Where, includes, lists_of, text_of
-from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
-from .gateways import Gateways
+from .context import Where, lists_of, text_of
+from .errors import BudgetWarning, MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
+from .gateways import Gateways, to_json
 from .identification import Identifications, MatchCollector
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
-from .sightings import Sightings, as_earlier_answer
+from .sightings import Sightings
+from .spectra import Sample, samples_of
+from .study import FilePath, Study, check_fdr, errors_for_python, for_python, output_of, proteins_of
 from .variants import Variants
 
 #: They are sent, although they are the default, so that `search` can repeat an identification.
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 DEFAULT_FDR = 0.01
-RESTORED = "the directory may have been restored since, and have given numbers again"
+#: What the tables of proteins call spectra that have no file.
+UNNAMED = "spectra"
+
+#: An earlier answer, or its counts of deposits.
+Earlier = Answer | Sightings | Mapping[str, int]
 
 
 class Client:
@@ -33,17 +39,22 @@ class Client:
     `url` is a gateway's address, or a list of them to fail over between. `ca` is a PEM file with
     the mesh's certificate authority. `patience` is for how many seconds to keep trying while
     nothing succeeds, and `parallel` is the most batches that are in flight at once.
+
+    Without `url`, `token` or `ca`, it reads `SPECTRAMESH_URL`, `SPECTRAMESH_TOKEN` and `SPECTRAMESH_CA`, as the command does.
     """
 
     def __init__(
         self,
-        url: str | Sequence[str],
-        token: str,
+        url: str | Sequence[str] | None = None,
+        token: str | None = None,
         *,
         ca: str | os.PathLike[str] | None = None,
         patience: float = 30,
         parallel: int = 64,
     ) -> None:
+        url = _exported("URL", "url").split(",") if url is None else url
+        token = _exported("TOKEN", "token") if token is None else token
+        ca = ca or os.environ.get("SPECTRAMESH_CA")
         urls = [url] if isinstance(url, str) else url
         self._gateways = Gateways(urls, token, os.fspath(ca) if ca else None, patience, parallel)
 
@@ -68,14 +79,17 @@ class Client:
         deadline_ms: int | None = None,
         labs: str | Iterable[str] | None = None,
         exclude_labs: str | Iterable[str] | None = None,
-        as_of: Answer | Mapping[str, int] | None = None,
-        after: Answer | Mapping[str, int] | None = None,
+        as_of: Earlier | None = None,
+        after: Earlier | None = None,
         where: Where | None = None,
         # It gets a few faulty spectra past; that gain was not measured. It is off so that none is
         # left out unnoticed. Turn it on once you have read the faults. See journal/file-formats.md.
         skip_invalid: bool = False,
     ) -> Answer:
-        """Searches a path (MGF or mzML), or spectra from pyteomics, matchms or this package.
+        """Searches one path or several, a table, or spectra from pyteomics, matchms, spectrum_utils or this package.
+
+        A table of pandas or polars has a row for each spectrum, with `precursor_mz`, `mz` and `intensity`, and
+        perhaps `charge`, `id` and `file`.
 
         The defaults are the best 10 peptides, with 20 ppm for precursors and 0.02 for fragments,
         and a deadline of 1 s for each batch. The answer may be partial: see its `coverage`.
@@ -95,8 +109,7 @@ class Client:
             "deadline_ms": deadline_ms,
             **_selection(labs, exclude_labs, as_of, after, where),
         }
-        options = _with_earlier_options(options, as_of)
-        return self._search_all("search", spectra, options, skip_invalid, as_of, after)
+        return self._search_all(samples_of(spectra), self._plan("search", options, as_of, after), skip_invalid, as_of, after)
 
     def seen(
         self,
@@ -112,8 +125,8 @@ class Client:
         deadline_ms: int | None = None,
         labs: str | Iterable[str] | None = None,
         exclude_labs: str | Iterable[str] | None = None,
-        as_of: Sightings | Answer | Mapping[str, int] | None = None,
-        after: Sightings | Answer | Mapping[str, int] | None = None,
+        as_of: Earlier | None = None,
+        after: Earlier | None = None,
         where: Where | None = None,
         skip_invalid: bool = False,  # As in `search`.
     ) -> Sightings:
@@ -122,23 +135,24 @@ class Client:
         By default a lab's spectrum matches with a score of 0.7 and 6 peaks, at isotope errors from -2
         to 2, and each batch waits 10 s for slow labs. The other options are those of `search`.
         """
-        repeated, continued = as_earlier_answer(as_of), as_earlier_answer(after)
         options = {
             "min_score": min_score,
             "min_matched_peaks": min_matched_peaks,
             "deadline_ms": deadline_ms,
             **_tolerances(precursor_ppm, precursor_da, isotope_errors, fragment_da, fragment_ppm),
-            **_selection(labs, exclude_labs, repeated, continued, where),
+            **_selection(labs, exclude_labs, as_of, after, where),
         }
-        options = json.loads(_native.for_sightings(json.dumps({**_with_earlier_options(options, repeated), "spectra": []}, allow_nan=False)))
-        del options["spectra"]
-        return Sightings._of(self._search_all("sightings", spectra, options, skip_invalid, repeated, continued))
+        return Sightings._of(self._search_all(samples_of(spectra), self._plan("sightings", options, as_of, after), skip_invalid, as_of, after))
 
     def identify(
         self,
         spectra: Any,
         *,
         fdr: float | None = None,
+        fasta: FilePath | None = None,
+        background: FilePath | None = None,
+        output: FilePath | None = None,
+        parquet: bool = False,
         precursor_ppm: float | None = None,
         precursor_da: float | None = None,
         isotope_errors: Sequence[int] | None = None,
@@ -147,8 +161,8 @@ class Client:
         deadline_ms: int = 5000,
         labs: str | Iterable[str] | None = None,
         exclude_labs: str | Iterable[str] | None = None,
-        as_of: Answer | Mapping[str, int] | None = None,
-        after: Answer | Mapping[str, int] | None = None,
+        as_of: Earlier | None = None,
+        after: Earlier | None = None,
         where: Where | None = None,
         skip_invalid: bool = False,  # As in `search`.
     ) -> Identifications:
@@ -158,34 +172,48 @@ class Client:
         whole run at once, since the q-values are counted over it. Among a few spectra none can be
         `identified`. A match that is only `confident` is a candidate, and `confident_q_value`
         estimates how many of those are wrong. `fdr` is that of `as_of` by default, or else 0.01.
+
+        Several files, or a table's values of `file`, are counted together, and each is also judged by itself.
+        `fasta` and `background` give the result its `proteins` and `samples`. `output` is a folder for all the
+        command's files, which `merge` can pool with others, and `parquet` adds the typed ones.
         """
         if fdr is None:
             fdr = as_of.fdr if isinstance(as_of, Answer) and as_of.fdr else DEFAULT_FDR
-        if not 0 < fdr < 1:
-            raise ValueError("fdr must lie between 0 and 1; 0.01 is 1%")
+        check_fdr(fdr)
         options = {
             **_tolerances(precursor_ppm, precursor_da, isotope_errors, fragment_da, fragment_ppm),
             "deadline_ms": deadline_ms,
             **_selection(labs, exclude_labs, as_of, after, where),
         }
-        options = _with_earlier_options(options, as_of)
-        if options["isotope_errors"] is None:
-            options["isotope_errors"] = IDENTIFY_ISOTOPE_ERRORS
-        matches = MatchCollector()
-        answer = self._search_all("identify", spectra, options, skip_invalid, as_of, after, matches)
-        return matches.finish(replace(answer, fdr=fdr), fdr)
+        samples, matches = samples_of(spectra), MatchCollector()
+        options = {"isotope_errors": IDENTIFY_ISOTOPE_ERRORS} | self._plan("identify", options, as_of, after)
+        names = [UNNAMED if sample.name is None else sample.name for sample in samples]
+        with errors_for_python():
+            study = _native.Study(names, _request(options), fdr, proteins_of(fasta, background), output_of(output, parquet))
+        if shortfall := study.begin(self._gateways.native, all(sample.is_file for sample in samples)):
+            warnings.warn(shortfall, BudgetWarning, stacklevel=2)
+        answer = replace(self._search_all(samples, options, skip_invalid, as_of, after, (study, matches)), fdr=fdr)
+        with errors_for_python():
+            q_values, results, correction = study.finish(self._gateways.native, len(answer.skipped))
+        if correction:
+            answer = replace(answer, coverage=replace(answer.coverage, uneven=True))
+            warnings.warn(for_python(correction), UnevenCoverageWarning, stacklevel=2)
+        return matches.finish(answer, q_values, Study(*json.loads(results)))
 
-    def variants(self, spectra: Any, fasta: str | os.PathLike[str], *, fdr: float | None = None, **options: Any) -> Variants:
+    def variants(self, spectra: Any, fasta: FilePath, *, background: FilePath | None = None, fdr: float | None = None, **options: Any) -> Variants:
         """Identifies the spectra, and searches those without a confident match for one substitution or modification.
 
-        `fasta` has the known proteins, and stays on this computer. The options are those of `identify`.
+        `fasta` has the known proteins, and stays on this computer. So does `background`, whose peptides are no
+        variants of those. The options are those of `identify`, but for `output`.
         """
+        if "output" in options:
+            raise TypeError("variants takes no `output`; the command writes a folder with variants.tsv")
         # Both searches need them, and an iterator can be read only once.
         options |= {name: list(value) for name, value in options.items() if isinstance(value, Iterator)}
         options["where"] = lists_of(options.get("where"))
-        tolerances = ("precursor_ppm", "precursor_da", "fragment_da", "fragment_ppm", "isotope_errors")
-        of_guesses = _with_earlier_options({name: options.get(name) for name in tolerances}, options.get("as_of"))
-        shifts = _native.Shifts(_text_of(fasta), json.dumps({"spectra": [], **of_guesses}, default=list))
+        tolerances = _tolerances(*map(options.get, ("precursor_ppm", "precursor_da", "isotope_errors", "fragment_da", "fragment_ppm")))
+        proteins = "\n".join(_text_of(path) for path in (fasta, background) if path is not None)
+        shifts = _native.Shifts(proteins, _request(_repeated("identify", tolerances, options.get("as_of"))))
         spectra = list(spectra) if isinstance(spectra, Iterator) else spectra
         found = self.identify(spectra, fdr=fdr, **options)
         # A candidate is judged against the usual ten peptides, whatever the search of `as_of` had.
@@ -193,7 +221,7 @@ class Client:
         options = {"deadline_ms": 5000, **options, **fixed, "skip_invalid": False}
         if isinstance(as_of := options.get("as_of"), Answer):
             options["as_of"] = replace(as_of, options={**as_of.options, **fixed})
-        variants = Variants._of(spectra, found, shifts, lambda guesses: self.search(guesses, **options))
+        variants = Variants._of(samples_of(spectra), found, shifts, lambda guesses: self.search(guesses, **options))
         both = Coverage.common_to([found.coverage, variants.coverage])
         if both.retired_meanwhile or (both.uneven and both.has_all_wanted):
             warnings.warn(str(both), UnevenCoverageWarning, stacklevel=2)
@@ -276,45 +304,32 @@ class Client:
                     labs["retired"] = {**labs.get("retired", {}), lab: lists[key]}
                     labs["retired_omitted"] = {name: it for name, it in labs["retired_omitted"].items() if name != lab}
 
-    def _current_coverage(self, options: Mapping[str, Any]) -> Coverage:
-        """It costs no budget, because no lab is asked about a spectrum without peaks."""
-        deadline = {name: value for name, value in options.items() if name == "deadline_ms"}
-        empty = {"precursor_mz": 500.0, "mz": [], "intensity": []}
-        return Coverage._of(self._gateways.post("search", {"spectra": [empty], **deadline}))
-
-    def _renumbered(self, counts: Mapping[str, int], earlier: Answer | Mapping[str, int] | None, now: Coverage) -> list[str]:
-        """The labs whose `counts` may no longer mean what they did. Bare counts have no era, and are taken on trust."""
-        if not isinstance(earlier, Answer) or earlier.coverage.era == now.era:
-            return []
-        if earlier.coverage.era is None or now.era is None:
-            return [lab for lab, count in counts.items() if count]
-        eras = f"{earlier.coverage.era},{now.era}".split(",")
-        return list(self._gateways.post("renumbered", {"eras": eras, "counts": dict(counts)})["labs"])
+    def _plan(self, endpoint: str, options: Mapping[str, Any], as_of: Earlier | None, after: Earlier | None) -> dict[str, Any]:
+        """The options that are sent."""
+        given = _repeated(endpoint, options, as_of)
+        if given.get("as_of") == {}:
+            raise ValueError("the search of `as_of` covered no lab")
+        if earlier := _described(after):
+            request, warning = json.loads(self._gateways.native.drop_outdated_counts(earlier, _request(given)))
+            given = _options_in(request)
+            if warning:
+                warnings.warn(for_python(warning), stacklevel=3)
+        return given
 
     def _search_all(
         self,
-        endpoint: str,
-        spectra: Any,
+        samples: Sequence[Sample],
         options: Mapping[str, Any],
         skip_invalid: bool,
-        as_of: Answer | Mapping[str, int] | None,
-        after: Answer | Mapping[str, int] | None,
-        matches: MatchCollector | None = None,
+        as_of: Earlier | None,
+        after: Earlier | None,
+        identifying: tuple[_native.Study, MatchCollector] | None = None,
     ) -> Answer:
-        given = {name: value for name, value in options.items() if value is not None}
-        if given.get("as_of") == {}:
-            raise ValueError("the search of `as_of` covered no lab")
-        if isinstance(after, Answer) and not includes(after.options.get("where") or {}, given.get("where", {})):
-            cause = "the earlier answer's `where` may have left out some that are wanted now"
-            warnings.warn(f"in spite of `after`, all deposits are searched, because {cause}", stacklevel=3)
-            del given["after"]
-        elif isinstance(after, Answer) and (labs := self._renumbered(given["after"], after, self._current_coverage(given))):
-            warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
-            given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
+        study, matches = identifying or (None, None)
         skipped: list[str] = []
         answers = []
         # The run has no name here, so that an interruption drops it, which cancels it.
-        for batch in self._gateways.run(endpoint, spectra, {**given, "context": True}, skipped if skip_invalid else None):
+        for batch in self._gateways.run(samples, _request(options), skipped if skip_invalid else None, study):
             results = Result._all_of(batch)
             if matches:
                 matches.add(results, batch["assessments"])
@@ -323,14 +338,12 @@ class Client:
             raise SpectrumError("there is no MS2 spectrum to search")
 
         self._list_retired_meanwhile(answers)
-        answer = Answer._of(answers, skipped, given)
-        if labs := self._renumbered(given.get("after", {}), after, answer.coverage):
-            raise MeshError(f"`after` may have missed deposits, because {RESTORED}: {', '.join(labs)}; search again")
-        causes = _differences(as_of, answer) if isinstance(as_of, Answer) else []
-        if labs := self._renumbered(given.get("as_of", {}), as_of, answer.coverage):
-            causes.append(f"{RESTORED}: {', '.join(labs)}")
-        for cause in causes:
-            warnings.warn(f"the hits may differ from the earlier answer's, because {cause}", stacklevel=3)
+        answer = Answer._of(answers, skipped, options)
+        native, later = self._gateways.native, json.dumps([{**options, "spectra": []}, answer.coverage._as_sent()])
+        if (earlier := _described(after)) and (failure := json.loads(native.check_counts(earlier, later))):
+            raise MeshError(for_python(failure))
+        for cause in native.differences(earlier, later) if (earlier := _described(as_of)) else ():
+            warnings.warn(f"the hits may differ from the earlier answer's, because {for_python(cause).replace('its file', 'it')}", stacklevel=3)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
@@ -338,14 +351,31 @@ class Client:
         return answer
 
 
-def _differences(earlier: Answer, later: Answer) -> list[str]:
-    """Why a repeated search may have other hits, as the command finds it."""
+def _exported(name: str, argument: str) -> str:
+    if value := os.environ.get(f"SPECTRAMESH_{name}"):
+        return value
+    raise ValueError(f"give `{argument}`, or set SPECTRAMESH_{name}")
 
-    def described(answer: Answer) -> str:
-        coverage = {name: getattr(answer.coverage, name) for name in ("covered", "missing", "retired", "retired_omitted")}
-        return json.dumps([{**answer.options, "spectra": []}, coverage])
 
-    return _native.differences(described(earlier), earlier.coverage.uneven, described(later))
+def _request(options: Mapping[str, Any]) -> str:
+    return to_json({**options, "context": True, "spectra": []})
+
+
+def _options_in(request: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in request.items() if name not in ("context", "spectra")}
+
+
+def _described(earlier: Earlier | None) -> str | None:
+    """As the command saves a search. Bare counts have no options and no era, and are taken on trust."""
+    if not isinstance(earlier, (Answer, Sightings)):
+        return None
+    return json.dumps({"coverage": earlier.coverage._as_sent(), "options": earlier.options, "uneven_coverage": earlier.coverage.uneven})
+
+
+def _repeated(endpoint: str, options: Mapping[str, Any], as_of: Earlier | None) -> dict[str, Any]:
+    """The options that were given, and the others of the earlier answer."""
+    given = {name: value for name, value in options.items() if value is not None}
+    return _options_in(json.loads(_native.repeat(endpoint, _request(given), _described(as_of))))
 
 
 def _text_of(path: str | os.PathLike[str]) -> str:
@@ -368,8 +398,8 @@ def _tolerances(
 def _selection(
     labs: str | Iterable[str] | None,
     exclude_labs: str | Iterable[str] | None,
-    as_of: Answer | Mapping[str, int] | None,
-    after: Answer | Mapping[str, int] | None,
+    as_of: Earlier | None,
+    after: Earlier | None,
     where: Where | None,
 ) -> dict[str, Any]:
     return {"labs": _names(labs), "exclude_labs": _names(exclude_labs), "as_of": _counts(as_of), "after": _counts(after), "where": lists_of(where)}
@@ -381,17 +411,7 @@ def _names(labs: str | Iterable[str] | None) -> list[str] | None:
     return [labs] if isinstance(labs, str) else list(labs)
 
 
-def _counts(earlier: Answer | Mapping[str, int] | None) -> dict[str, int] | None:
+def _counts(earlier: Earlier | None) -> dict[str, int] | None:
     if earlier is None:
         return None
-    return dict(earlier.coverage.covered if isinstance(earlier, Answer) else earlier)
-
-
-def _with_earlier_options(options: Mapping[str, Any], earlier: Answer | Mapping[str, int] | None) -> dict[str, Any]:
-    saved = dict(earlier.options) if isinstance(earlier, Answer) else {}
-    # The earlier choice of labs is in its coverage, and a tolerance in either unit replaces the earlier one.
-    replaced = ["labs", "exclude_labs"]
-    for units in (["precursor_ppm", "precursor_da"], ["fragment_ppm", "fragment_da"]):
-        if any(options[unit] is not None for unit in units):
-            replaced += units
-    return {name: saved.get(name) if value is None and name not in replaced else value for name, value in options.items()}
+    return dict(earlier.coverage.covered if isinstance(earlier, (Answer, Sightings)) else earlier)

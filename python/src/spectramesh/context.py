@@ -31,11 +31,6 @@ def lists_of(where: Where | None) -> dict[str, list[str]] | None:
     return {field: _texts(field, values) for field, values in where.items()}
 
 
-def includes(wide: Mapping[str, list[str]], narrow: Mapping[str, list[str]]) -> bool:
-    """Whether `wide` surely keeps all that `narrow` does. Two spellings of one term count as different."""
-    return all(field in narrow and set(narrow[field]) <= set(values) for field, values in wide.items())
-
-
 def _texts(field: str, values: object) -> list[str]:
     """A year may be given as a number. The mesh checks a date, but would search any other field for the text `None` or `nan`."""
     listed = [values] if isinstance(values, (str, bytes)) or not isinstance(values, Iterable) else list(values)

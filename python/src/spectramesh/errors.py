@@ -26,6 +26,10 @@ class Unavailable(MeshError):
     """No gateway answered before patience ran out."""
 
 
+class BudgetWarning(UserWarning):
+    """The run needs more than is left of today's budget at some lab, which will decline the rest."""
+
+
 class PartialAnswerWarning(UserWarning):
     """Some labs were not searched."""
 

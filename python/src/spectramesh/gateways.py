@@ -3,47 +3,45 @@
 from __future__ import annotations
 
 import json
-import os
 import warnings
 from collections.abc import Generator, Mapping, Sequence
 from typing import Any
 
 from . import _native
 from .errors import SpectrumError
-from .spectra import entries_of
+from .spectra import Sample, entries_of
 
 
 class Gateways:
     def __init__(self, urls: Sequence[str], token: str, ca: str | None, patience: float, parallel: int) -> None:
         if parallel < 1:
             raise ValueError("parallel must be at least 1")
-        self._native = _native.Gateways(list(urls), token, ca, patience)
+        self.native = _native.Gateways(list(urls), token, ca, patience)
         self._parallel = parallel
 
     def post(self, endpoint: str, request: Mapping[str, Any]) -> Any:
-        return json.loads(self._native.call(f"POST {endpoint}", _to_json(request)))
+        return json.loads(self.native.call(f"POST {endpoint}", to_json(request)))
 
     def get(self, endpoint: str, request: Mapping[str, Any]) -> Any:
-        return json.loads(self._native.call(f"GET {endpoint}", _to_json(request)))
+        return json.loads(self.native.call(f"GET {endpoint}", to_json(request)))
 
     def lookup_all(self, request: Mapping[str, Any]) -> Any:
         """The answer of each batch, for any number of sequences."""
-        return json.loads(self._native.lookup_all(_to_json(request)))
+        return json.loads(self.native.lookup_all(to_json(request)))
 
-    def run(self, endpoint: str, spectra: Any, options: Mapping[str, Any], skipped: list[str] | None) -> Generator[Any, None, None]:
-        """Each batch's answer, as the endpoint `search`, `sightings` or `identify` would give it. But each result is an id, and its rows as lines of JSON.
+    def run(self, samples: Sequence[Sample], request: str, skipped: list[str] | None, study: _native.Study | None) -> Generator[Any, None, None]:
+        """Each batch's answer, as a gateway would give it, and its `file`. But each result is an id, and its rows as lines of JSON.
 
-        A faulty spectrum is listed in `skipped`, or is an error without that list.
+        With a `study` it is an identification. A faulty spectrum is listed in `skipped`, or is an error without that list.
         """
-        run = _native.Run(self._native, _to_json({**options, "spectra": []}), self._parallel, endpoint == "identify")
+        run = _native.Run(self.native, request, self._parallel, study)
         try:
-            if isinstance(spectra, (str, os.PathLike)):
-                os.stat(spectra)  # For Python's own error, if there is no such file.
-                run.read(spectra, skipped is not None)
+            if all(sample.is_file for sample in samples):
+                run.read([sample.source for sample in samples], skipped is not None)
             else:
-                _push_all(spectra, run, skipped)
-            for results, answer in map(json.loads, run):
-                yield answer | {"results": results}
+                _push_all(samples, run, skipped)
+            for file, results, answer in map(json.loads, run):
+                yield answer | {"results": results, "file": samples[file].name}
         finally:
             run.cancel()
         left_out, oddities = run.remarks
@@ -53,16 +51,18 @@ class Gateways:
             warnings.warn(oddity, stacklevel=4)
 
 
-def _push_all(spectra: Any, run: _native.Run, skipped: list[str] | None) -> None:
-    for entry in entries_of(spectra):
-        if not isinstance(entry, SpectrumError):
-            if not run.push(**vars(entry)):
-                return
-        elif skipped is None:
-            raise SpectrumError(f"{entry}; skip_invalid=True leaves such spectra out")
-        else:
-            skipped.append(str(entry))
+def _push_all(samples: Sequence[Sample], run: _native.Run, skipped: list[str] | None) -> None:
+    for file, sample in enumerate(samples):
+        for place, entry in enumerate(entries_of(sample.source)):
+            if not isinstance(entry, SpectrumError):
+                if not run.push((file, place), entry._fields()):
+                    return
+                continue
+            fault = str(entry) if sample.name is None else f"{sample.name}: {entry}"
+            if skipped is None:
+                raise SpectrumError(f"{fault}; skip_invalid=True leaves such spectra out")
+            skipped.append(fault)
 
 
-def _to_json(request: Mapping[str, Any]) -> str:
+def to_json(request: Mapping[str, Any]) -> str:
     return json.dumps(request, allow_nan=False)

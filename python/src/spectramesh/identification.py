@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-import json
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import asdict, dataclass, fields
+from dataclasses import asdict, dataclass, field, fields
 from operator import itemgetter
 from typing import TYPE_CHECKING, Any, Literal
 
-from . import _native
 from .answer import COVERAGE_COLUMNS, COVERAGE_KINDS, Answer, Coverage, Hit, Result
 from .context import cell_of
+from .study import Study
 from .tables import frame_of_rows, kinds
 
 if TYPE_CHECKING:
@@ -51,6 +50,8 @@ class Match:
     hit: Hit
     #: What the match was drawn from.
     coverage: Coverage
+    #: The spectrum's file as it was given, or its table's value of `file`.
+    file: str | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, repr=False)
@@ -60,6 +61,18 @@ class Identifications:
     matches: Sequence[Match]
     #: All hits of all spectra, the coverage of the whole run, and what was skipped.
     answer: Answer
+    #: The command's summary, warnings and tables.
+    study: Study = field(compare=False)
+
+    @property
+    def samples(self) -> pandas.DataFrame:
+        """A row for each file and protein group, with its `state`. It needs `fasta`."""
+        return self.study.samples
+
+    @property
+    def proteins(self) -> pandas.DataFrame:
+        """A row for each protein group. It needs `fasta`."""
+        return self.study.proteins
 
     @property
     def coverage(self) -> Coverage:
@@ -91,14 +104,14 @@ class Identifications:
 
     def to_pandas(self) -> pandas.DataFrame:
         """A row for each match, which names the labs that it missed."""
-        own = [column.name for column in fields(Match) if column.name not in ("hit", "coverage")]
+        own = [column.name for column in fields(Match) if column.name not in ("hit", "coverage", "file")]
         of_hit = ["lab", "deposit", "index", "usi", "contact"]
         rows = [
             [*(getattr(each, name) for name in own), *(getattr(each.hit, name) for name in of_hit)]
-            + [*each.coverage._columns(self.coverage).values(), cell_of(each.hit.context)]
+            + [*each.coverage._columns(self.coverage).values(), cell_of(each.hit.context), each.file]
             for each in self
         ]
-        frame = frame_of_rows([*own, *of_hit, *COVERAGE_COLUMNS, "context"], _KINDS, rows)
+        frame = frame_of_rows([*own, *of_hit, *COVERAGE_COLUMNS, "context", "file"], _KINDS, rows)
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame
 
@@ -107,28 +120,26 @@ class MatchCollector:
     """Makes each batch's matches while the next batches are searched. Only the q-values need the whole run."""
 
     def __init__(self) -> None:
-        #: Each with its result, and its place among the winners if it has one.
-        self._matches: list[tuple[Match, Result, int | None]] = []
-        self._winners: list[Mapping[str, Any]] = []
+        #: Each with its result, and that one's place in the run.
+        self._matches: list[tuple[Match, Result, int]] = []
+        self._spectra = 0
 
     def add(self, results: Sequence[Result], assessments: Sequence[Mapping[str, Any]]) -> None:
         names = [column.name for column in fields(Match)]
         in_order = itemgetter(*names)
-        for result, assessment in zip(results, assessments):
+        for place, (result, assessment) in enumerate(zip(results, assessments), self._spectra):
             if target := assessment["target"]:
-                values = {**assessment, **target, **_NO_Q_VALUES, "id": result.id, "coverage": None}
+                values = {**assessment, **target, **_NO_Q_VALUES, "id": result.id, "file": result.file, "coverage": None}
                 values["hit"] = result._hit(target["rank"] - 1)
                 # As for a hit, the frozen class's own constructor would be slow.
                 match = object.__new__(Match)
                 vars(match).update(zip(names, in_order(values)))
-                self._matches.append((match, result, len(self._winners) if assessment["winner"] else None))
-            if assessment["winner"]:
-                self._winners.append(assessment["winner"])
+                self._matches.append((match, result, place))
+        self._spectra += len(results)
 
-    def finish(self, answer: Answer, fdr: float) -> Identifications:
-        q_values = json.loads(_native.q_values(json.dumps(self._winners), fdr))
+    def finish(self, answer: Answer, q_values: Sequence[Sequence[Any]], study: Study) -> Identifications:
         for match, result, place in self._matches:
-            vars(match).update({} if place is None else q_values[place], coverage=result.coverage)
+            vars(match).update(zip(_NO_Q_VALUES, q_values[place]), coverage=result.coverage)
             if match.verdict == "confident" and not match.confident:
                 vars(match).update(verdict="weak")
-        return Identifications([match for match, _, _ in self._matches], answer)
+        return Identifications([match for match, _, _ in self._matches], answer, study)

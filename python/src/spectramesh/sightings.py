@@ -53,12 +53,13 @@ class SightingsResult:
     id: str
     sightings: Sequence[Sighting]
     coverage: Coverage
+    file: str | None = field(default=None, compare=False)
 
     @classmethod
     def _of(cls, result: Result) -> SightingsResult:
         unread = vars(result)["_unread"]
         rows = [Sighting._of(json.loads(line), unread.batch) for line in unread.lines.split("\n") if line]
-        return cls(result.id, rows, result.coverage)
+        return cls(result.id, rows, result.coverage, result.file)
 
 
 @dataclass(frozen=True, repr=False)
@@ -93,13 +94,4 @@ class Sightings:
         As in the table of a search, each row names the labs that it missed.
         """
         columns = {column.name: _KINDS.get(column.name, "text") for column in fields(Sighting) if column.name != "context"}
-        return frame_of_findings([(it.id, it.coverage, it.sightings) for it in self], self.coverage, columns)
-
-
-def as_earlier_answer(earlier: Sightings | Answer | Mapping[str, int] | None) -> Answer | Mapping[str, int] | None:
-    """What `as_of` and `after` need of it. Of a search's options, only its choice of deposits suits sightings."""
-    if isinstance(earlier, Sightings):
-        return Answer([], earlier.coverage, [], earlier.options)
-    if isinstance(earlier, Answer):
-        return Answer([], earlier.coverage, [], {name: value for name, value in earlier.options.items() if name in ("where", "after")})
-    return earlier
+        return frame_of_findings([(it, it.sightings) for it in self], self.coverage, columns)

@@ -6,6 +6,7 @@ import math
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import chain, islice
 from typing import Any
 
 from . import _native
@@ -30,14 +31,66 @@ class Spectrum:
     charge: int | None = None
     id: str = ""
 
+    def _fields(self) -> tuple[float, Sequence[float], Sequence[float], int | None, str]:
+        return self.precursor_mz, self.mz, self.intensity, self.charge, self.id
+
+
+@dataclass(frozen=True)
+class Sample:
+    """Spectra that are judged as one file."""
+
+    #: A file's path, or a table's value of `file`.
+    name: str | None
+    #: A path, or any number of spectra.
+    source: Any
+
+    @property
+    def is_file(self) -> bool:
+        return isinstance(self.source, (str, os.PathLike))
+
+
+def samples_of(source: Any) -> list[Sample]:
+    """Of a path or several, of a table with a row for each spectrum, of one spectrum or of many."""
+    if isinstance(source, (str, os.PathLike)):
+        source = [source]
+    if hasattr(source, "columns"):
+        return _samples_of_table(source)
+    if _is_one_spectrum(source):
+        return [Sample(None, [source])]
+    rest = iter(source)
+    first = list(islice(rest, 1))
+    if not (first and isinstance(first[0], (str, os.PathLike))):
+        # Only an iterator has lost its first item.
+        return [Sample(None, chain(first, rest) if rest is source else source)]
+    paths = [os.fspath(path) for path in chain(first, rest)]
+    for path in paths:
+        os.stat(path)  # For Python's own error, if there is no such file.
+    return [Sample(path, path) for path in paths]
+
+
+def _samples_of_table(table: Any) -> list[Sample]:
+    if lacking := [name for name in ("precursor_mz", "mz", "intensity") if name not in table.columns]:
+        raise SpectrumError(f"the table lacks {', '.join(lacking)}; give it a row for each spectrum, with lists in mz and intensity")
+    if hasattr(table, "to_dicts"):  # polars
+        rows = table.to_dicts()
+    else:
+        rows = table.astype(object).where(table.notna(), None).to_dict("records")
+    files: dict[str | None, list[Any]] = {}
+    for row in rows:
+        name, id = (None if row.get(column) is None else str(row[column]) for column in ("file", "id"))
+        files.setdefault(name, []).append({**row, "id": id})
+    return [Sample(name, own) for name, own in files.items()]
+
+
+def _is_one_spectrum(source: Any) -> bool:
+    return isinstance(source, (Mapping, Spectrum)) or hasattr(source, "peaks") or hasattr(source, "precursor_charge")
+
 
 def entries_of(source: Any) -> Iterator[Spectrum | SpectrumError]:
-    """Each MS2 spectrum of a path, of one spectrum or of many, or what is wrong with it."""
+    """Each MS2 spectrum of a sample's source, or what is wrong with it."""
     if isinstance(source, (str, os.PathLike)):
         yield from (SpectrumError(it) if isinstance(it, str) else Spectrum(*it) for it in _native.Reader(source))
         return
-    if isinstance(source, (Mapping, Spectrum)) or hasattr(source, "peaks"):
-        source = [source]
     for place, entry in enumerate(filter(_is_ms2, source)):
         try:
             yield _convert(entry, f"index={place}")
@@ -72,6 +125,9 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
         name = entry.get("title") or entry.get("id") or entry.get("spectrum_id")
         precursor, charge = entry.get("precursor_mz"), entry.get("charge")
         mz, intensity = entry.peaks.mz, entry.peaks.intensities
+    elif hasattr(entry, "precursor_charge"):  # spectrum_utils
+        name, precursor, charge = entry.identifier, entry.precursor_mz, entry.precursor_charge
+        mz, intensity = entry.mz, entry.intensity
     elif not isinstance(entry, Mapping):
         raise TypeError(f"a {type(entry).__name__} is not a spectrum")
     elif "params" in entry:  # pyteomics, from MGF

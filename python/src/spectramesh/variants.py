@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 from . import _native
 from .answer import Answer, Coverage, Hit
 from .identification import Identifications
-from .spectra import Spectrum, entries_of
+from .spectra import Sample, Spectrum, entries_of
 from .tables import frame_of_rows, kinds
 
 if TYPE_CHECKING:
@@ -46,6 +46,7 @@ class Variant:
     shifts_tried: Sequence[float]
     hit: Hit
     held_peptide: str | None = None
+    file: str | None = None
 
 
 @dataclass(frozen=True)
@@ -58,12 +59,12 @@ class Variants:
     identifications: Identifications
 
     @classmethod
-    def _of(cls, spectra: Any, found: Identifications, shifts: _native.Shifts, search: Callable[[Any], Answer]) -> Variants:
+    def _of(cls, samples: Sequence[Sample], found: Identifications, shifts: _native.Shifts, search: Callable[[Any], Answer]) -> Variants:
         confident = {id(match.hit) for match in found if match.confident}
-        sound = (entry for entry in entries_of(spectra) if isinstance(entry, Spectrum))
-        rest = (it for it, result in zip(sound, found.answer, strict=True) if confident.isdisjoint(map(id, result.hits)))
+        sound = (entry for sample in samples for entry in entries_of(sample.source) if isinstance(entry, Spectrum))
+        rest = ((result.file, it._fields()) for it, result in zip(sound, found.answer, strict=True) if confident.isdisjoint(map(id, result.hits)))
         guesses: list[Spectrum] = []
-        while some := [(it.precursor_mz, it.mz, it.intensity, it.charge, it.id) for it in islice(rest, GUESSED_AT_ONCE)]:
+        while some := list(islice(rest, GUESSED_AT_ONCE)):
             guesses += (Spectrum(*guess) for guess in shifts.guess(some))
         if not guesses:
             return cls([], found.coverage, found)

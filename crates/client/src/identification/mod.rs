@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, Status, Verdict};
-use formats::Acquisition;
+use formats::{Acquisition, NamedSpectrum};
 use identify::{Occurrence, Proteins, Sample, peptide_key};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -68,6 +68,21 @@ pub struct Scan {
     pub precursor_mz: f64,
     #[serde(with = "AcquisitionFields")]
     pub acquisition: Acquisition,
+}
+
+impl Scan {
+    pub fn of(file: usize, format: formats::Format, entry: &NamedSpectrum) -> Scan {
+        Scan {
+            file,
+            format,
+            place: entry.index,
+            position: entry.position,
+            number: entry.scan,
+            native_id: entry.native_id.clone(),
+            precursor_mz: entry.spectrum.precursor_mz,
+            acquisition: entry.acquisition,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -241,6 +256,11 @@ impl Identification {
             self.has_unchecked_rows |= self.summary.unchecked_labs.insert(lab, reason).is_none();
             self.summary.status = Status::Partial;
         }
+    }
+
+    /// One for each spectrum, in the order of the files.
+    pub fn q_values(&self) -> &[QValues] {
+        &self.standings
     }
 
     /// The file and the place of each spectrum that has a confident match.

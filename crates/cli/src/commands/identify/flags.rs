@@ -118,13 +118,7 @@ impl Arguments {
             ..given.tolerances.set_in(given.labs.request(after))
         };
         if let Some(earlier) = earlier {
-            // A match is judged only against the usual ten peptides, whatever a search had.
-            request = SearchRequest {
-                k: None,
-                distinct: None,
-                min_score: None,
-                ..earlier.repeat(request)
-            };
+            request = earlier.repeat_to_identify(request);
         }
         request.deadline_ms.get_or_insert(DEFAULT_DEADLINE_MS);
         let mut settings =

@@ -155,7 +155,9 @@ fn identify_into_folder(
     if let Some(warning) =
         unless_interrupted(async { Ok(gateways.warn_of_budget(&settings, done).await) })?
     {
-        eprintln!("warning: {warning}");
+        eprintln!(
+            "warning: {warning} With --require-complete, the same command finishes the run once the budget allows."
+        );
     }
     let request = settings.request.clone();
     let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();

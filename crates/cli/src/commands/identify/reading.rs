@@ -7,7 +7,7 @@ use anyhow::{bail, ensure};
 use api::{MAX_IDENTIFY_SPECTRA, QuerySpectrum};
 use client::Batch;
 use client::identification::{BatchKey, Checkpoint, Packed, Scan};
-use formats::{NamedSpectrum, QueryReader};
+use formats::QueryReader;
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 
@@ -73,29 +73,16 @@ impl RunReader {
         let mut batch = Batch::with_decoys(file);
         while batch.spectra.len() < MAX_IDENTIFY_SPECTRA {
             match entries.next() {
-                Some(Ok(NamedSpectrum {
-                    id,
-                    index: place,
-                    position,
-                    native_id,
-                    scan,
-                    spectrum,
-                    acquisition,
-                })) => {
+                Some(Ok(entry)) => {
                     let number = (self.scans.len() - before) as u32;
-                    self.scans.push(&Scan {
-                        file,
-                        format: entries.format(),
-                        place,
-                        position,
-                        number: scan,
-                        native_id,
-                        precursor_mz: spectrum.precursor_mz,
-                        acquisition,
-                    });
+                    self.scans.push(&Scan::of(file, entries.format(), &entry));
                     let earlier = self.earlier_batch(file, number);
                     if earlier.is_none_or(|(_, is_asked_again)| is_asked_again) {
-                        batch.push(number, String::new(), QuerySpectrum::new(id, spectrum));
+                        batch.push(
+                            number,
+                            String::new(),
+                            QuerySpectrum::new(entry.id, entry.spectrum),
+                        );
                         if earlier != self.earlier_batch(file, number + 1) {
                             break;
                         }
