@@ -18,6 +18,12 @@ use crate::{from_json, to_json};
 /// The fields of the package's `Spectrum`.
 pub type Fields = (f64, Vec<f64>, Vec<f64>, Option<i64>, String);
 
+/// The pool that all share would hang after a fork.
+fn threads() -> PyResult<Arc<ThreadPool>> {
+    static THREADS: PerProcess<Arc<ThreadPool>> = PerProcess::new();
+    THREADS.get(|| Ok(Arc::new(ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?)))
+}
+
 #[pyclass]
 pub struct Shifts {
     parents: Parents,
@@ -34,7 +40,8 @@ impl Shifts {
         let mut request: SearchRequest = from_json(request)?;
         let options = identify::search_options(&mut request).map_err(rejected)?;
         identify::shift_request(&request).map_err(rejected)?;
-        let parents = py.detach(|| Parents::read(fasta.as_bytes()));
+        let threads = threads()?;
+        let parents = py.detach(|| threads.install(|| Parents::read(fasta.as_bytes())));
         let unusable = |error| PyValueError::new_err(format!("cannot use the FASTA file: {error}"));
         Ok(Shifts { parents: parents.map_err(unusable)?, options, trials: Vec::new() })
     }
@@ -45,10 +52,7 @@ impl Shifts {
         py: Python,
         spectra: Vec<(Option<String>, Fields)>,
     ) -> PyResult<Vec<Fields>> {
-        static THREADS: PerProcess<Arc<ThreadPool>> = PerProcess::new();
-        let threads = THREADS.get(|| {
-            Ok(Arc::new(ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?))
-        })?;
+        let threads = threads()?;
         let guess = |(file, (precursor_mz, mz, intensity, charge, id)): (_, Fields)| {
             let query = QuerySpectrum { id, precursor_mz, charge, mz, intensity };
             let (trial, spectra) = ShiftTrial::new(&query, &self.parents, &self.options)?;

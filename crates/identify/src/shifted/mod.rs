@@ -10,6 +10,7 @@ mod fragments;
 mod parents;
 mod placing;
 mod refutation;
+mod sides;
 
 use api::{Hit, Problem, QuerySpectrum, SearchRequest, SpectrumResult};
 use formats::Composition;

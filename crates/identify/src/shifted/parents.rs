@@ -4,27 +4,28 @@
 //! fragment does, or as the precursor less a fragment. So the shift need not be known.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
 use std::io::{self, BufRead};
 use std::sync::LazyLock;
 
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+
 use super::MAX_SHIFT;
 use super::explanation::{Residue, mass_of};
-use super::fit::ladder;
 use super::fragments::Fragments;
+use super::sides::{BIN_DA, BLOCK_PARENTS, SIDES, SideIndex, bin_of};
 use crate::digest::{base_count, is_nucleic, spans_of};
 use crate::fasta::{STOP, read_fasta};
 
-/// About three human proteomes. Each takes some 130 bytes.
+/// About three human proteomes. Each takes some 90 bytes.
 const MAX_PARENTS: usize = 12_000_000;
 const MAX_LETTERS: usize = 200_000_000;
 const MAX_LENGTH: usize = 40;
-/// The sides of bonds that are indexed. Lighter ones are too common, and heavier ones seldom seen.
-const SIDES: std::ops::Range<f64> = 200.0..2400.0;
-const BIN_DA: f64 = 0.01;
 /// So many parents are weighed ion by ion, if they have so many sides.
 const SHORTLIST: usize = 40;
 const MIN_SIDES: u8 = 4;
+/// So many counts are passed over at once if none is high enough.
+const COUNTS_AT_ONCE: usize = 128;
 
 /// What a form adds: nothing, an oxidation, an acetyl on a protein's start, or a ring of Q.
 static FORMS: LazyLock<[f64; 4]> =
@@ -46,8 +47,8 @@ pub struct Parents {
     letters: Vec<u8>,
     /// The lightest first.
     parents: Vec<Parent>,
-    /// For each bin of masses, the rising numbers of the parents with such a side.
-    bins: Vec<Vec<u32>>,
+    /// One for each [`BLOCK_PARENTS`] of them.
+    blocks: Vec<SideIndex>,
 }
 
 impl Parents {
@@ -70,7 +71,7 @@ impl Parents {
         if is_nucleic(base_count(&letters), letters.iter().filter(|&&it| it != STOP).count()) {
             return Err(io::Error::other("it is DNA or RNA; give the file of its proteins"));
         }
-        let (mut parents, mut seen, mut offset) = (Vec::new(), HashSet::new(), 0);
+        let (mut parents, mut seen, mut offset) = (Vec::new(), FxHashSet::default(), 0);
         for chain in letters.split(|&it| it == STOP) {
             for span in spans_of(chain, false).into_iter().filter(|it| it.len() <= MAX_LENGTH) {
                 if seen.insert((&chain[span.clone()], span.start <= 1)) {
@@ -87,63 +88,78 @@ impl Parents {
             }
         }
         drop(seen);
-        parents.sort_by(|a, b| a.mass.total_cmp(&b.mass));
-        let mut all = Parents { letters, parents, bins: Vec::new() };
-        all.bins = all.index();
+        parents.par_sort_by(|a, b| a.mass.total_cmp(&b.mass));
+        let mut all = Parents { letters, parents, blocks: Vec::new() };
+        all.blocks = all.parents.par_chunks(BLOCK_PARENTS).map(|it| all.index(it)).collect();
         Ok(all)
     }
 
-    /// Counted first, so that no list grows beyond its need.
-    fn index(&self) -> Vec<Vec<u32>> {
-        let for_each_side = |visit: &mut dyn FnMut(usize, u32)| {
-            for (parent, number) in self.parents.iter().zip(0..) {
-                let (prefixes, mass) = ladder(&self.residues_of(parent));
-                let sides = prefixes.into_iter().flat_map(|b| [b, mass - b]);
-                sides.filter(|it| SIDES.contains(it)).for_each(|side| visit(bin_of(side), number));
+    fn index(&self, block: &[Parent]) -> SideIndex {
+        let (mut sides, mut prefixes) = (Vec::new(), Vec::new());
+        for (parent, number) in block.iter().zip(0..=u16::MAX) {
+            let mut sum = 0.0;
+            prefixes.clear();
+            prefixes.extend(self.residues_of(parent).map(|residue| {
+                sum += residue.mass;
+                sum
+            }));
+            prefixes.pop();
+            let mass = sum + crate::ions::WATER;
+            for side in prefixes.iter().flat_map(|&b| [b, mass - b]).filter(|it| SIDES.contains(it))
+            {
+                sides.push((bin_of(side) as u32, number));
             }
-        };
-        let mut counts = vec![0; bin_of(SIDES.end) + 1];
-        for_each_side(&mut |bin, _| counts[bin] += 1);
-        let mut bins = Vec::from_iter(counts.into_iter().map(Vec::with_capacity));
-        for_each_side(&mut |bin, number| bins[bin].push(number));
-        bins
+        }
+        SideIndex::new(&sides)
     }
 
-    fn residues_of(&self, parent: &Parent) -> Vec<Residue> {
+    fn residues_of(&self, parent: &Parent) -> impl Iterator<Item = Residue> {
         let letters = &self.letters[parent.start as usize..][..parent.length.into()];
-        let usual = |&letter| Residue::usual(letter).expect("a parent has only known residues");
-        let mut residues = Vec::from_iter(letters.iter().map(usual));
-        residues[usize::from(parent.site)].mass += FORMS[usize::from(parent.form)];
-        residues
+        let (site, added) = (usize::from(parent.site), FORMS[usize::from(parent.form)]);
+        letters.iter().enumerate().map(move |(at, &letter)| {
+            let usual = Residue::usual(letter).expect("a parent has only known residues");
+            Residue { mass: usual.mass + if at == site { added } else { 0.0 }, ..usual }
+        })
     }
 
     /// Those with the most sides among the fragments.
     pub(super) fn likeliest(&self, fragments: &Fragments) -> Vec<Vec<Residue>> {
-        let number_at =
-            |mass: f64| self.parents.partition_point(|it| f64::from(it.mass) < mass) as u32;
+        let number_at = |mass: f64| self.parents.partition_point(|it| f64::from(it.mass) < mass);
         let [first, end] = [-MAX_SHIFT, MAX_SHIFT].map(|shift| number_at(fragments.mass + shift));
         let sides = fragments.weighted.iter().flat_map(|it| [it.0, fragments.mass - it.0]);
-        let mut counts = vec![0_u8; (end - first) as usize];
-        for side in sides.filter(|it| SIDES.contains(it)) {
-            let reach = fragments.tolerance_at(side) - BIN_DA / 2.0;
-            for bin in (bin_of(side - reach.max(0.0))..=bin_of(side + reach.max(0.0)))
-                .filter_map(|at| self.bins.get(at))
+        let bins = Vec::from_iter(sides.filter(|it| SIDES.contains(it)).map(|side| {
+            let reach = (fragments.tolerance_at(side) - BIN_DA / 2.0).max(0.0);
+            bin_of(side - reach)..=bin_of(side + reach)
+        }));
+        // On a tie the lighter parent wins, so a later one needs more sides than the last of a full list.
+        let (mut best, mut least) = (Vec::new(), MIN_SIDES);
+        let mut counts = [0; BLOCK_PARENTS];
+        for block in first / BLOCK_PARENTS..end.div_ceil(BLOCK_PARENTS) {
+            let base = block * BLOCK_PARENTS;
+            let own = first.max(base) - base..(end - base).min(BLOCK_PARENTS);
+            counts[own.clone()].fill(0);
+            self.blocks[block].count(&bins, &mut counts);
+            for (some, at) in counts[own.clone()]
+                .chunks(COUNTS_AT_ONCE)
+                .zip((base + own.start..).step_by(COUNTS_AT_ONCE))
             {
-                let [from, to] = [first, end].map(|limit| bin.partition_point(|&it| it < limit));
-                for number in &bin[from..to] {
-                    let count = &mut counts[(number - first) as usize];
-                    *count = count.saturating_add(1);
+                if some.iter().fold(0, |most, &it| it.max(most)) < least {
+                    continue;
+                }
+                let enough = some.iter().zip(at..).filter(|it| *it.0 >= least);
+                best.extend(enough.map(|(&count, number)| (Reverse(count), number)));
+                if best.len() >= 2 * SHORTLIST {
+                    let (_, (Reverse(last), _), _) = best.select_nth_unstable(SHORTLIST - 1);
+                    least = last.saturating_add(1);
+                    best.truncate(SHORTLIST);
                 }
             }
         }
-        let counted = counts.into_iter().zip(first..).filter(|it| it.0 >= MIN_SIDES);
-        let mut best = Vec::from_iter(counted.map(|(count, number)| (Reverse(count), number)));
-        if best.len() > SHORTLIST {
-            best.select_nth_unstable(SHORTLIST);
-            best.truncate(SHORTLIST);
-        }
         best.sort_unstable();
-        best.into_iter().map(|it| self.residues_of(&self.parents[it.1 as usize])).collect()
+        best.into_iter()
+            .take(SHORTLIST)
+            .map(|it| self.residues_of(&self.parents[it.1]).collect())
+            .collect()
     }
 }
 
@@ -157,8 +173,4 @@ fn forms_of(letters: &[u8], start: usize, starts_protein: bool) -> impl Iterator
         let mass = (residues? + crate::ions::WATER + FORMS[usize::from(form)]) as f32;
         Some(Parent { mass, start: start as u32, length: letters.len() as u8, form, site })
     })
-}
-
-fn bin_of(mass: f64) -> usize {
-    (mass / BIN_DA) as usize
 }
