@@ -144,6 +144,29 @@ pub(super) fn explanations(
     found.into_iter()
 }
 
+/// The least cost of a change of `shift` at each site.
+pub(super) fn cost_by_site(
+    peptide: &[Residue],
+    shift: f64,
+    tolerance: f64,
+) -> impl Fn(usize) -> f64 {
+    static NEW_MASSES: LazyLock<Vec<f64>> =
+        LazyLock::new(|| LETTERS.bytes().filter_map(Residue::usual).map(|it| it.mass).collect());
+    let fits = move |mass: f64| (mass - shift).abs() <= tolerance;
+    let is_a_modification = MODIFICATION_MASSES.iter().any(|&it| fits(it));
+    move |site| {
+        // Most shifts are no change of most residues, which is far quicker to see than to list the changes.
+        let Residue { letter, mass } = peptide[site];
+        let is_at_end = site == 0 || site + 1 == peptide.len();
+        let may_be_one = is_a_modification
+            || masses_of(letter).is_some_and(|[plain, _]| fits(plain - mass))
+            || NEW_MASSES.iter().fold(false, |any, &new| any | fits(new - mass))
+            || is_at_end && (fits(-mass) || NEW_MASSES.iter().any(|&new| fits(new)));
+        let changes = may_be_one.then(|| explanations(peptide, site, shift, tolerance));
+        changes.into_iter().flatten().map(|it| it.cost).fold(UNEXPLAINED, f64::min)
+    }
+}
+
 /// A new L may be an I.
 fn are_one_base_apart(old: u8, new: u8) -> bool {
     let is_new =

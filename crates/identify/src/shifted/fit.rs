@@ -3,7 +3,7 @@
 use api::QuerySpectrum;
 
 use super::MAX_SHIFT;
-use super::explanation::{Change, Residue, UNEXPLAINED, explanations};
+use super::explanation::{Change, Residue, UNEXPLAINED, cost_by_site, explanations};
 use super::fragments::{Fragments, strongest_peaks};
 use crate::evidence::ISOTOPE_STEP;
 use crate::ions::{PROTON, WATER};
@@ -36,6 +36,9 @@ impl Fit {
         let fits = fragments.isotope_errors.iter().filter_map(|&isotope_error| {
             let shift = fragments.mass - f64::from(isotope_error) * ISOTOPE_STEP - mass;
             let shift = if shift.abs() <= fragments.mass_tolerance { 0.0 } else { shift };
+            if shift.abs() > MAX_SHIFT {
+                return None;
+            }
             let moved =
                 Vec::from_iter(prefixes.iter().map(|b| ions_at(b + shift, mass - b + shift)));
 
@@ -46,10 +49,7 @@ impl Fit {
                 earned.push(earned[at] + (of_bond(p[0], m[1]) - of_bond(m[0], p[1])));
             }
             let most = earned.iter().copied().fold(f64::MIN, f64::max);
-            let cost = |site| {
-                let changes = explanations(peptide, site, shift, fragments.mass_tolerance);
-                changes.map(|it| it.cost).fold(UNEXPLAINED, f64::min)
-            };
+            let cost = cost_by_site(peptide, shift, fragments.mass_tolerance);
             let sites = (0..peptide.len()).filter(|&it| earned[it] + UNEXPLAINED > most);
             let (site, evidence) = sites
                 .map(|it| (it, earned[it] - if shift == 0.0 { 0.0 } else { cost(it) }))
@@ -59,7 +59,7 @@ impl Fit {
             let last = (site..peptide.len()).take_while(is_as_good).last().unwrap_or(site);
             let shifted =
                 moved.iter().enumerate().filter_map(|(at, it)| it[usize::from(at < site)]);
-            (shift.abs() <= MAX_SHIFT).then(|| Fit {
+            Some(Fit {
                 evidence: evidence + if isotope_error == 0 { 0.0 } else { ISOTOPE_ERROR },
                 shift,
                 isotope_error,

@@ -15,6 +15,9 @@ const LOWEST_MZ: f64 = 140.0;
 const PRECURSOR_PPM: f64 = 20.0;
 /// In m/z. Two peaks of one ion are measured more alike than either is accurate.
 pub(super) const ISOTOPE_TOLERANCE: f64 = 0.01;
+const CELLS: usize = 4096;
+/// It is no fraction of 1 Da, since fragments lie near whole numbers, and would share their cells.
+const CELLS_PER_DA: f64 = 13.7;
 
 pub(super) struct Fragments {
     /// The precursor's, and how far off it may be.
@@ -28,6 +31,8 @@ pub(super) struct Fragments {
     /// The strongest peaks as they were measured, by rising m/z.
     peaks: Vec<(f64, f64)>,
     tolerance: FragmentTolerance,
+    /// A bit for each [`cell_of`] a mass that is near one of `weighted`. Most masses are near none.
+    cells: [u64; CELLS / 64],
 }
 
 /// The m/z and intensity of the strongest fragments, by rising m/z.
@@ -43,6 +48,10 @@ pub(super) fn strongest_peaks(query: &QuerySpectrum) -> Vec<(f64, f64)> {
 /// The heavier a fragment, the more its second isotope peak may exceed its first.
 pub(super) fn most_isotope_ratio(mass: f64) -> f64 {
     1.0 + mass / 500.0
+}
+
+fn cell_of(mass: f64) -> usize {
+    (mass * CELLS_PER_DA) as u32 as usize
 }
 
 fn keep_strongest(peaks: &mut Vec<(f64, f64)>, count: usize) {
@@ -82,7 +91,15 @@ impl Fragments {
         let base = weighted.iter().map(|it| it.1).reduce(f64::max)?;
         weighted.iter_mut().for_each(|it| it.1 = (it.1 / base).sqrt());
         let mass = neutral_mass(query.precursor_mz, charge);
+        let mut cells = [0; CELLS / 64];
+        for &(own, _) in &weighted {
+            // A tolerance does not fall with the mass.
+            let reach = f64::from(options.fragment.reach(position_of(own + 1.0)) + 1) / 1000.0;
+            let near = (cell_of(own - reach)..=cell_of(own + reach)).take(CELLS);
+            near.for_each(|cell| cells[cell % CELLS / 64] |= 1 << (cell % 64));
+        }
         Some(Fragments {
+            cells,
             mass,
             mass_tolerance: mass * PRECURSOR_PPM / 1e6,
             charge,
@@ -109,6 +126,10 @@ impl Fragments {
     /// The weight of the strongest fragment of this mass, if there is one.
     pub fn weight_at(&self, mass: f64) -> Option<f64> {
         let strongest = |mass: f64| {
+            let cell = cell_of(mass);
+            if self.cells[cell % CELLS / 64] & 1 << (cell % 64) == 0 {
+                return None;
+            }
             let tolerance = self.tolerance_at(mass);
             let first = self.weighted.partition_point(|it| it.0 < mass - tolerance);
             let near = self.weighted[first..].iter().take_while(|it| it.0 <= mass + tolerance);
