@@ -5,6 +5,7 @@
 mod coverage;
 mod errors;
 mod gateways;
+mod hit_table;
 mod reader;
 mod run;
 mod study;
@@ -19,8 +20,9 @@ use serde::de::DeserializeOwned;
 mod _native {
     #[pymodule_export]
     use super::{
-        coverage::repeat, coverage::sum_coverage, digest, gateways::Gateways, reader::Reader,
-        run::Run, study::Study, study::merge, variants::Shifts,
+        coverage::repeat, coverage::sum_coverage, digest, gateways::Gateways,
+        hit_table::hit_columns, reader::Reader, run::Run, study::Study, study::merge,
+        variants::Shifts,
     };
 }
 

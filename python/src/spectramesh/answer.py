@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import _native
 from .context import FIELDS, Context
-from .tables import Columns, Kind, frame_of, kinds
+from .tables import Columns, Kind, dtype_of, frame_of, kinds
 
 if TYPE_CHECKING:
     import pandas
@@ -231,6 +231,9 @@ class Answer:
         """
         import pandas
 
+        unread = [vars(result).get("_unread") for result in self.results]
+        if all(unread):
+            return _frame_of_unread(self, unread)
         columns = {column.name: _HIT_KINDS.get(column.name, "text") for column in fields(Hit) if column.name != "context"}
         frame = frame_of_findings([(it, it.hits) for it in self.results], self.coverage, columns)
         ranks: list[int | None] = []
@@ -238,6 +241,39 @@ class Answer:
             ranks += range(1, len(result.hits) + 1) or [None]
         frame.insert(1, "rank", pandas.Series(ranks, dtype="Int64"))
         return frame
+
+
+def _frame_of_unread(answer: Answer, unread: Sequence[Any]) -> pandas.DataFrame:
+    """The same table, without an object for each hit. A text that many rows have is made once."""
+    import numpy
+    import pandas
+
+    of_labs = {id(it.batch): it.batch for it in unread}
+    numbers, batches = {key: number for number, key in enumerate(of_labs)}, list(of_labs.values())
+    found = _native.hit_columns([(numbers[id(it.batch)], it.lines) for it in unread])
+    wholes = {name: numpy.frombuffer(cells, "int64").copy() for name, cells in found.items() if isinstance(cells, bytes)}
+
+    def spread(cells: Sequence[Any], places: Any, kind: Kind = "text") -> Any:
+        return pandas.array(cells, dtype=dtype_of(kind)).take(places, allow_fill=kind == "text")
+
+    optional = ("rank", "charge", "matched_peaks", "deposit", "index")
+    columns: dict[str, Any] = {name: pandas.arrays.IntegerArray(wholes[name], wholes["rank"] == 0) for name in optional}
+    columns |= {name: wholes[name].view("float64") for name in ("score", "precursor_mz")}
+    columns |= {name: spread(found[f"{name}s"], wholes[name]) for name in ("peptide", "usi")}
+    columns |= {name: spread([getattr(it, name) for it in answer.results], wholes["result"]) for name in ("id", "file")}
+    sources = [(batches[number], lab, str(deposit)) for number, lab, deposit in found["sources"]]
+    contexts = [batch["deposits"].get(lab, {}).get(deposit, {}) for batch, lab, deposit in sources]
+    of_sources = {"lab": [lab for _, lab, _ in sources], "contact": [batch["contacts"].get(lab) for batch, lab, _ in sources]}
+    of_sources |= {name: [context.get(name) for context in contexts] for name in FIELDS}
+    columns |= {name: spread(cells, wholes["source"]) for name, cells in of_sources.items()}
+    coverages = {numbers[id(it.batch)]: result.coverage for it, result in zip(unread, answer.results)}
+    of_batches = [coverage._columns(answer.coverage) for coverage in coverages.values()]
+    places = numpy.array([numbers[id(it.batch)] for it in unread], "int64")[wholes["result"]]
+    columns |= {name: spread([it[name] for it in of_batches], places, COVERAGE_KINDS.get(name, "text")) for name in COVERAGE_COLUMNS}
+    names = ["id", "rank", *(it.name for it in fields(Hit) if it.name != "context"), *COVERAGE_COLUMNS, "file", *FIELDS]
+    frame = pandas.DataFrame({name: columns[name] for name in names}, copy=False)
+    frame.attrs["coverage"] = asdict(answer.coverage)
+    return frame
 
 
 def frame_of_findings(results: Sequence[tuple[Any, Sequence[Any]]], run: Coverage, columns: Mapping[str, Kind]) -> pandas.DataFrame:
