@@ -1,5 +1,6 @@
 // Whether a corrected context has changed which deposits a run's filter keeps.
 
+import { decide } from "./engine.js";
 import { filterMarks } from "./gateway.js";
 
 /** @import { Answer, Marks, Options } from "./types.js" */
@@ -16,14 +17,12 @@ export async function checkFilter(answers, { options, token, signal }) {
   const outcome = { marks, corrected: new Set(), isInDoubt: false };
   for (const alike of Map.groupBy(options.where ? answers : [], (answer) => JSON.stringify(answer.marks)).values()) {
     const then = alike[0].marks ?? {};
-    const grown = Object.entries(then).filter(([lab, { deposits }]) => marks[lab]?.deposits > deposits).map(([lab, { deposits }]) => [lab, deposits]);
-    /** @type {Marks} */
-    const now = grown.length > 0 ? { ...marks, ...(await filterMarks(token, options, signal, Object.fromEntries(grown))) } : marks;
-    const isComparable = (/** @type {string} */ lab) => then[lab] && then[lab].deposits === now[lab]?.deposits;
+    const grown = decide({ grown_marks: { then, latest: marks } });
+    const news = { latest: marks, as_before: Object.keys(grown).length > 0 ? await filterMarks(token, options, signal, grown) : {} };
     for (const answer of alike) {
-      const labs = Object.entries(answer.coverage.covered).filter(([, deposits]) => deposits > 0);
-      if (labs.some(([lab]) => isComparable(lab) && then[lab].mark !== now[lab].mark)) outcome.corrected.add(answer);
-      else outcome.isInDoubt ||= labs.some(([lab, deposits]) => !isComparable(lab) || then[lab].deposits < deposits);
+      const { is_corrected, is_in_doubt } = decide({ corrections: { then, news, covered: answer.coverage.covered } });
+      if (is_corrected) outcome.corrected.add(answer);
+      else outcome.isInDoubt ||= is_in_doubt;
     }
   }
   return outcome;

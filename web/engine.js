@@ -10,8 +10,14 @@ const NOT_LOADED = "A part of the page could not be loaded from the gateway. Try
 /** @type {Promise<WebAssembly.Module> | undefined} */
 let loading;
 
-function loaded() {
-  loading ??= WebAssembly.compileStreaming(fetch(new URL("engine.wasm", import.meta.url))).catch((error) => {
+/** @type {(question: object) => any} */
+let answerTo = () => {
+  throw new Error(NOT_LOADED);
+};
+
+/** Once this has come, `decide` works. */
+export function loaded() {
+  loading ??= WebAssembly.compileStreaming(fetch(new URL("engine.wasm", import.meta.url))).then(withAnswers).catch((error) => {
     loading = undefined;
     throw new Error(`${NOT_LOADED} (${error})`);
   });
@@ -19,6 +25,40 @@ function loaded() {
 }
 // It loads while the user is choosing a file.
 loaded().catch(() => {});
+
+/**
+ * The engine's answer to one of the questions of crates/page/src/decisions.rs. They are quick, so they need no worker.
+ * @param {object} question
+ */
+export const decide = (question) => answerTo(question);
+
+/** @param {WebAssembly.Module} module */
+async function withAnswers(module) {
+  let [order, outcome] = [new Uint8Array(), ""];
+  /** @type {(at: number, length: number) => Uint8Array} */
+  const bytesAt = (at, length) => new Uint8Array(/** @type {WebAssembly.Memory} */ (exports.memory).buffer, at >>> 0, length >>> 0);
+  const page = {
+    /** @type {(at: number, room: number) => number} */
+    fill(at, room) {
+      bytesAt(at, room).set(order);
+      return order.length;
+    },
+    /** @type {(head: number, length: number) => void} */
+    emit(head, length) {
+      outcome = new TextDecoder().decode(bytesAt(head, length));
+    },
+    now_ms: () => performance.now(),
+  };
+  const { exports } = await WebAssembly.instantiate(module, { page });
+  answerTo = (question) => {
+    order = new TextEncoder().encode(JSON.stringify({ decide: question }));
+    /** @type {(length: number) => void} */ (exports.obey)(order.length);
+    const [kind, content] = JSON.parse(outcome);
+    if (kind === "failed") throw new Error(content.message);
+    return content;
+  };
+  return module;
+}
 
 /**
  * Gives `work` an engine of its own, which takes one order at a time.

@@ -78,7 +78,7 @@ function isMultiplexed() {
 }
 
 /** @type {(status: number, seconds: string) => object} */
-const replyOf = (status, seconds) => ({ reply: { status, retry_after: /^\d{1,9}$/.test(seconds) ? Number(seconds) : null } });
+export const replyOf = (status, seconds) => ({ reply: { status, retry_after: /^\d{1,9}$/.test(seconds) ? Number(seconds) : null } });
 
 /** @param {Search[]} searches */
 const bundleOf = (searches) => new Blob(searches.flatMap(({ body }) => [Uint32Array.of(body.byteLength), body]));

@@ -2,18 +2,17 @@
 
 import { countsCell, countsOf } from "./context.js";
 import { cellOf, inert } from "./download.js";
+import { withEngine } from "./engine.js";
 import { digestOf, lookUpSequences } from "./gateway.js";
-import { withOverloadedLabs } from "./rich-labs.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
 
-/** @import { Coverage, LabCount, Protein, Where } from "./types.js" */
+/** @import { Coverage, Covering, LabCount, Protein, Where } from "./types.js" */
 /** @typedef {LabCount & {contexts: ReturnType<typeof countsOf>}} DescribedCount */
 /**
  * `labs` has each sequence that was asked for.
  * @typedef {{proteins: Protein[], labs: Map<string, DescribedCount[]>, coverage: RunCoverage, batches: Coverage[], where?: Where}} ProteinLookup
  */
 
-const BATCH_SEQUENCES = 2000;
 /** 2,000 sequences may have a long answer. */
 const LEAST_DEADLINE_MS = 5000;
 /** A gateway takes a body of 32 MiB, so a background of more letters than this goes in pieces. */
@@ -30,23 +29,26 @@ export async function lookUpProteins(request, { token, deadline_ms, where, signa
   const sequences = [...new Set(proteins.flatMap(({ peptides }) => peptides.map(({ sequence }) => sequence)))].sort();
   /** @type {ProteinLookup} */
   const found = { proteins, labs: new Map(), coverage: new RunCoverage(), batches: [], where };
-  let size = BATCH_SEQUENCES;
-  /** @type {(batch: string[], labs?: string[]) => Promise<import("./rich-labs.js").Found | undefined>} */
-  const ask = (batch, labs) => lookUpSequences(token, batch, Math.max(deadline_ms, LEAST_DEADLINE_MS), where, signal, labs).catch((error) => {
-    if ((error.status !== 413 && !error.fits) || batch.length === 1) throw error;
-    size = Math.min(size, error.fits ?? Infinity, Math.floor(batch.length / 2));
-  });
-  while (found.labs.size < sequences.length) {
-    onProgress(found.labs.size, sequences.length);
-    const whole = await ask(sequences.slice(found.labs.size, found.labs.size + size));
-    for (const answer of whole ? await withOverloadedLabs(whole, ask) : []) {
-      const described = (/** @type {LabCount} */ count) => ({ ...count, contexts: countsOf(count, answer) });
-      for (const { labs } of answer.results) found.labs.set(sequences[found.labs.size], labs.map(described));
-      found.coverage.add(answer, answer.results.length);
-      found.batches.push(answer.coverage);
-      if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
+  /** @param {Covering & {results: {labs: LabCount[]}[]}} answer */
+  const take = (answer) => {
+    const described = (/** @type {LabCount} */ count) => ({ ...count, contexts: countsOf(count, answer) });
+    for (const { labs } of answer.results) found.labs.set(sequences[found.labs.size], labs.map(described));
+    found.coverage.add(answer, answer.results.length);
+    found.batches.push(answer.coverage);
+    if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
+  };
+  // The engine splits what is too large, and asks again a lab that has too many forms for one reply.
+  await withEngine({}, signal, async (ask) => {
+    let step = await ask({ look_up: { sequences, deadline_ms: Math.max(deadline_ms, LEAST_DEADLINE_MS), where, context: true } });
+    for (; step.request; step.answers.forEach(take)) {
+      onProgress(found.labs.size, sequences.length);
+      const reply = await lookUpSequences(token, step.request, signal).then((Ok) => ({ Ok }), (error) => {
+        if (error.status !== 413 && !error.problem?.fits) throw error;
+        return { Err: { type: "", title: "", ...error.problem } };
+      });
+      step = await ask({ found: reply });
     }
-  }
+  });
   return found;
 }
 

@@ -1,4 +1,6 @@
-// What holds for a whole run, whose batches may each have covered other labs.
+// What holds for a whole run, whose batches may each have covered other labs. The engine sums it up.
+
+import { decide } from "./engine.js";
 
 /** @import { Coverage, Covering, Declined } from "./types.js" */
 
@@ -22,65 +24,41 @@ export class RunCoverage {
   retiredOmitted = {};
   /** @type {Record<string, string>} */
   contacts = {};
-  /** @type {string | undefined} */
-  #firstSearched;
+  /** @type {any} The engine's own account. */
+  #run;
 
   /**
    * @param {Covering} answer
    * @param {number} spectra
    */
   add({ status, coverage, contacts }, spectra) {
-    const { era, covered, missing, retired, retired_omitted, declined = [], stale_members = false } = coverage;
-    const searched = JSON.stringify([era, ...[covered, retired, retired_omitted].map((byLab) => Object.entries(byLab ?? {}).sort())]);
-    this.#firstSearched ??= searched;
-    this.isUneven ||= searched !== this.#firstSearched;
-    // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.
-    for (const [lab, deposits] of this.covered) this.covered.set(lab, Math.min(deposits, covered[lab] ?? 0));
-    for (const [lab, deposits] of Object.entries(covered)) {
-      if (!this.covered.has(lab) && !this.missing.has(lab)) this.covered.set(lab, this.spectra === 0 ? deposits : 0);
-    }
-    for (const [lab, why] of Object.entries(missing)) {
-      const earlier = this.missing.get(lab);
-      this.covered.delete(lab);
-      // A decline is what the researcher can do something about, so no other reason hides it.
-      this.missing.set(lab, { why: earlier?.why === "declined" ? earlier.why : why, spectra: (earlier?.spectra ?? 0) + spectra });
-    }
-    for (const { cause, detail, labs } of declined) {
-      this.declined.set(cause, { cause, detail, labs: [...new Set([...(this.declined.get(cause)?.labs ?? []), ...labs])] });
-    }
-    for (const [lab, deposits] of Object.entries(retired ?? {})) {
-      if (deposits.length > (this.retired[lab]?.length ?? 0)) this.retired[lab] = deposits;
-    }
-    Object.assign(this.retiredOmitted, retired_omitted);
+    this.#run = decide({ sum: { run: this.#run, status, coverage, spectra } });
+    /** @type {{status: string, coverage: Coverage, uneven_coverage?: boolean, missed_spectra: Record<string, number>}} */
+    const sum = this.#run.shown;
+    const { covered, missing, retired = {}, retired_omitted = {}, declined = [], stale_members = false } = sum.coverage;
+    this.covered = new Map(Object.entries(covered));
+    this.missing = new Map(Object.entries(missing).map(([lab, why]) => [lab, { why, spectra: sum.missed_spectra[lab] }]));
+    this.declined = new Map(declined.map((each) => [each.cause, each]));
+    [this.retired, this.retiredOmitted, this.hasStaleMembers] = [retired, retired_omitted, stale_members];
+    this.isUneven ||= sum.uneven_coverage ?? false;
+    this.isComplete &&= sum.status === "complete";
     Object.assign(this.contacts, contacts);
-    this.isComplete &&= status === "complete";
-    this.hasStaleMembers ||= stale_members;
-    this.unanswered += Object.keys(covered).length === 0 ? spectra : 0;
+    this.unanswered += Object.keys(coverage.covered).length === 0 ? spectra : 0;
     this.spectra += spectra;
   }
 }
 
 /**
  * Whether a deposit or a lab that an answer searched `then` may have been taken away by `now`.
- * @param {Coverage} then
- * @param {Coverage} now
+ * @type {(then: Coverage, now: Coverage) => boolean}
  */
-export function isOutdated(then, now) {
-  return then.era !== now.era || Object.entries(then.covered).some(([lab, count]) => {
-    if (!Object.hasOwn(now.covered, lab)) return Object.hasOwn(now.missing, lab) ? now.missing[lab] === "suspended" : !now.stale_members;
-    /** @type {(coverage: Coverage) => number} A lab's list only grows, so its length tells it from another. */
-    const retired = (coverage) => coverage.retired_omitted?.[lab]?.count ?? (coverage.retired?.[lab] ?? []).filter((deposit) => deposit <= count).length;
-    return now.covered[lab] < count || retired(now) > retired(then);
-  });
-}
+export const isOutdated = (then, now) => decide({ changes: { then, now } }).is_outdated;
 
 /**
  * Whether a lab has joined or deposited between the two.
- * @param {Coverage} then
- * @param {Coverage} now
+ * @type {(then: Coverage, now: Coverage) => boolean}
  */
-export const hasGrown = (then, now) =>
-  Object.entries(now.covered).some(([lab, count]) => !Object.hasOwn(then.missing, lab) && count > (then.covered[lab] ?? -1));
+export const hasGrown = (then, now) => decide({ changes: { then, now } }).has_grown;
 
 /** @type {Record<string, string>} */
 export const ADVICE = {

@@ -2,6 +2,7 @@
 // All of its answers belong to one token and one set of settings.
 
 import { checkFilter } from "./corrections.js";
+import { loaded } from "./engine.js";
 import { currentCoverage, qValuesOf } from "./gateway.js";
 import { hasGrown, isOutdated, RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { forgetSavedRun, SavedRun } from "./saved-run.js";
@@ -81,6 +82,7 @@ export class Run {
    */
   async #finish(wasFinished, how) {
     const { token, signal } = how;
+    await loaded();
     const saved = wasFinished ? null : await this.#restore(how);
     const now = await this.#renew(how);
     if (!saved) await this.#askAgain(this.batches.filter(({ answer }) => answer.status !== "complete"), losesNothing, how);

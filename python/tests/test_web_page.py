@@ -126,8 +126,9 @@ def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, que
 
 def test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same(page):
     is_uneven = """async (eras) => {
+        await (await import("/web/engine.js")).loaded();
         const run = new (await import("/web/run-coverage.js")).RunCoverage();
-        for (const era of eras) run.add({ coverage: { covered: { hill: 2 }, missing: {}, era } }, 1);
+        for (const era of eras) run.add({ status: "complete", coverage: { covered: { hill: 2 }, missing: {}, era } }, 1);
         return run.isUneven;
     }"""
     assert [page.evaluate(is_uneven, eras) for eras in (["a", "a"], ["a", "b"])] == [False, True]

@@ -22,7 +22,7 @@ pub struct FilterWatch {
 }
 
 /// What the labs say now.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct FilterNews {
     latest: Marks,
     /// For the labs that have more deposits than at their last marks: the marks at those counts.
@@ -30,6 +30,19 @@ pub struct FilterNews {
 }
 
 impl FilterWatch {
+    /// `marks` are from before the search.
+    pub fn since(marks: Marks) -> FilterWatch {
+        FilterWatch { marks, ..FilterWatch::default() }
+    }
+
+    /// The `as_of` to ask with, for the labs that have more deposits in `latest` than at their last marks.
+    pub fn grown(&self, latest: &Marks) -> BTreeMap<String, u32> {
+        let counts = self.marks.iter().map(|(lab, then)| (lab.clone(), then.deposits));
+        counts
+            .filter(|(lab, then)| latest.get(lab).is_some_and(|now| now.deposits > *then))
+            .collect()
+    }
+
     /// `searched` has the most deposits that the earlier tries have covered of each lab.
     pub fn resume(&mut self, searched: BTreeMap<String, u32>) {
         for (lab, deposits) in searched {
@@ -79,11 +92,7 @@ impl crate::Gateways {
             self.post::<api::FilterMarks>("filter-marks", request, timeout).await.map(|it| it.labs)
         };
         let mut news = FilterNews { latest: ask(options).await?, as_before: Marks::new() };
-        let counts = watch.marks.iter().map(|(lab, then)| (lab.clone(), then.deposits));
-        let grown =
-            BTreeMap::from_iter(counts.filter(|(lab, then)| {
-                news.latest.get(lab).is_some_and(|now| now.deposits > *then)
-            }));
+        let grown = watch.grown(&news.latest);
         if !grown.is_empty() {
             news.as_before =
                 ask(&api::SearchRequest { as_of: Some(grown), ..options.clone() }).await?;

@@ -14,6 +14,7 @@
 
 #[cfg(feature = "native")]
 pub mod budget;
+pub mod changes;
 mod contexts;
 mod corrections;
 #[cfg(feature = "native")]
@@ -45,6 +46,7 @@ pub mod report;
 mod retired;
 pub mod retries;
 pub mod run;
+pub mod sequence_parts;
 #[cfg(feature = "native")]
 mod sequences;
 mod sources;
@@ -79,7 +81,7 @@ pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 #[cfg(feature = "native")]
 pub use sequences::SequenceRun;
 pub use sources::Sources;
-pub use summary::RunSummary;
+pub use summary::{RunSummary, SavedSummary};
 pub use text::{inert, printable};
 pub use variants::{Variant, VariantSearch};
 #[cfg(feature = "native")]

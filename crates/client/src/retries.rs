@@ -9,6 +9,7 @@ use std::time::Duration;
 use api::{Coverage, Problem};
 use http::StatusCode;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
@@ -28,8 +29,8 @@ pub struct Nodes {
 }
 
 /// What one request has been through.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Tries {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tries {
     node: usize,
     failures: usize,
     timeouts: u32,
@@ -111,7 +112,7 @@ impl Nodes {
         nodes.map(|node| Tries { node, ..Tries::default() }).collect()
     }
 
-    pub(crate) fn attempt(&self, tries: &Tries) -> Attempt {
+    pub fn attempt(&self, tries: &Tries) -> Attempt {
         let Tries { node, timeouts, late_answers, failures, .. } = *tries;
         let has_stand_in = failures + 1 < self.urls.len();
         let covered_elsewhere = tries.best_left.map_or(0, |(covered, _)| covered);
@@ -129,7 +130,7 @@ impl Nodes {
     }
 
     /// The pause before the next attempt and its cause in words, or the error that ends the request.
-    pub(crate) fn note_failure(
+    pub fn note_failure(
         &self,
         tries: &mut Tries,
         failure: AttemptError,
@@ -234,7 +235,7 @@ impl Attempt {
 
     /// A gateway's deadline does not count the way there and back, which may be why answers are late.
     /// So each late answer takes an eighth off the deadline that it is given, down to half.
-    pub(crate) fn shortened_ms(&self, deadline: Duration) -> Option<i64> {
+    pub fn shortened_ms(&self, deadline: Duration) -> Option<i64> {
         let shortened = deadline * (8 - self.late_answers.min(4)) / 8;
         (self.late_answers > 0).then_some(shortened.as_millis().max(1) as i64)
     }
@@ -251,7 +252,7 @@ impl Reply {
         if self.took > deadline { Err(AttemptError::Late) } else { Ok(answer) }
     }
 
-    pub(crate) fn read<T: DeserializeOwned>(&self, url: &str) -> Result<T, AttemptError> {
+    pub fn read<T: DeserializeOwned>(&self, url: &str) -> Result<T, AttemptError> {
         if self.status.is_success() {
             return serde_json::from_slice(&self.body)
                 .map_err(|error| AttemptError::Unintelligible(error.to_string()));

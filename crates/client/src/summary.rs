@@ -50,22 +50,27 @@ pub struct RunSummary {
 
 /// A [`RunSummary`] with the fields that it does not show.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SavedSummary {
+pub struct SavedSummary {
     pub shown: RunSummary,
     most_covered: BTreeMap<String, u32>,
+    #[serde(default)]
+    fewest_retired: BTreeMap<String, usize>,
     has_any_lab: bool,
 }
 
 impl From<RunSummary> for SavedSummary {
     fn from(mut shown: RunSummary) -> Self {
         let most_covered = std::mem::take(&mut shown.most_covered);
-        SavedSummary { most_covered, has_any_lab: shown.has_any_lab, shown }
+        let fewest_retired = std::mem::take(&mut shown.fewest_retired);
+        SavedSummary { most_covered, fewest_retired, has_any_lab: shown.has_any_lab, shown }
     }
 }
 
 impl From<SavedSummary> for RunSummary {
-    fn from(SavedSummary { shown, most_covered, has_any_lab }: SavedSummary) -> Self {
-        RunSummary { most_covered, has_any_lab, ..shown }
+    fn from(
+        SavedSummary { shown, most_covered, fewest_retired, has_any_lab }: SavedSummary,
+    ) -> Self {
+        RunSummary { most_covered, fewest_retired, has_any_lab, ..shown }
     }
 }
 

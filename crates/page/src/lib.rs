@@ -6,6 +6,8 @@
 
 #[cfg(target_family = "wasm")]
 mod browser;
+mod decisions;
+mod looking_up;
 mod reading;
 mod searching;
 mod variants;
@@ -16,6 +18,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::decisions::Question;
+use crate::looking_up::{Lookup, Reply};
 use crate::reading::Outline;
 use crate::searching::{Outcome, Search, Settings};
 
@@ -43,6 +47,11 @@ enum Order {
     Note(Outcome),
     /// Asks for the requests that are due, and the answers that are finished.
     Turn,
+    Decide(Box<Question>),
+    /// Begins a look-up of sequences.
+    LookUp(api::SequencesRequest),
+    /// The reply to its last request.
+    Found(Box<Reply>),
 }
 
 #[derive(Serialize)]
@@ -58,8 +67,20 @@ impl<E: std::fmt::Display> From<E> for Failure {
     }
 }
 
+impl Failure {
+    fn of_client(error: client::Error) -> Failure {
+        match error {
+            client::Error::Rejected(it) => Failure { message: it.detail, status: Some(it.status) },
+            error => error.into(),
+        }
+    }
+}
+
 #[derive(Default)]
-pub struct Engine(Option<Search>);
+pub struct Engine {
+    search: Option<Search>,
+    lookup: Option<Lookup>,
+}
 
 impl Engine {
     pub fn obey(&mut self, host: impl Host, order: &[u8]) {
@@ -70,7 +91,18 @@ impl Engine {
     }
 
     fn outcome_of(&mut self, host: impl Host, order: &[u8]) -> Result<Value, Failure> {
-        match (serde_json::from_slice(order)?, &mut self.0) {
+        match (serde_json::from_slice(order)?, &mut self.search) {
+            (Order::Decide(question), _) => return question.answer(host.now()),
+            (Order::LookUp(request), _) => {
+                return self.lookup.insert(Lookup::new(request)).step(None);
+            }
+            (Order::Found(reply), _) => {
+                return self
+                    .lookup
+                    .as_mut()
+                    .ok_or("no look-up has been started")?
+                    .step(Some(*reply));
+            }
             (Order::Read(name), _) => return Ok(json!(reading::read(host, &name)?)),
             (Order::Gunzip, _) => {
                 tell(host, "bytes", &(), &all_of(flate2::read::MultiGzDecoder::new(host))?);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::retries::{AttemptError, Nodes, Reply};
 use client::run::{Request, Run, Step};
-use client::{Batch, Error, RunPlan};
+use client::{Batch, RunPlan};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spectra::SearchOptions;
@@ -14,7 +14,7 @@ use crate::variants::Variants;
 use crate::{Failure, Host, tell};
 
 /// Both are shorter than the command's, since somebody is watching and one click goes on.
-const WAIT_FOR_GATEWAY: Duration = Duration::from_secs(20);
+pub const WAIT_FOR_GATEWAY: Duration = Duration::from_secs(20);
 const WAIT_FOR_BUSY_LAB: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
@@ -36,11 +36,31 @@ pub struct Outcome {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum End {
+pub enum End {
     Reply { status: u16, retry_after: Option<u32> },
     TimedOut,
     CutShort,
+    Late,
     Unreachable(String),
+}
+
+impl End {
+    pub fn reply(
+        self,
+        body: Vec<u8>,
+        took: Duration,
+    ) -> Result<Result<Reply, AttemptError>, Failure> {
+        Ok(match self {
+            // The page has no other gateway to go to.
+            End::Reply { status, retry_after } => {
+                Ok(Reply { status: status.try_into()?, retry_after, is_cut_off: false, body, took })
+            }
+            End::TimedOut => Err(AttemptError::TimedOut),
+            End::CutShort => Err(AttemptError::CutShort),
+            End::Late => Err(AttemptError::Late),
+            End::Unreachable(reason) => Err(AttemptError::Unreachable(reason)),
+        })
+    }
 }
 
 enum Purpose {
@@ -103,23 +123,8 @@ impl Search {
     pub fn note(&mut self, outcome: Outcome, body: Vec<u8>, now: Duration) -> Result<(), Failure> {
         let request = self.in_flight.remove(&outcome.ticket).ok_or("no such request was sent")?;
         let took = Duration::from_secs_f64(outcome.took_ms / 1000.0);
-        let answer = match outcome.end {
-            End::Reply { status, retry_after } => {
-                // The page has no other gateway to go to.
-                let (status, is_cut_off) = (status.try_into()?, false);
-                request.answer_in(&Reply { status, retry_after, is_cut_off, body, took })
-            }
-            End::TimedOut => Err(AttemptError::TimedOut),
-            End::CutShort => Err(AttemptError::CutShort),
-            End::Unreachable(reason) => Err(AttemptError::Unreachable(reason)),
-        };
-        match self.run.note(outcome.ticket, answer, took, now) {
-            Ok(_) => Ok(()),
-            Err(Error::Rejected(problem)) => {
-                Err(Failure { message: problem.detail, status: Some(problem.status) })
-            }
-            Err(error) => Err(error.into()),
-        }
+        let answer = outcome.end.reply(body, took)?.and_then(|reply| request.answer_in(&reply));
+        self.run.note(outcome.ticket, answer, took, now).map(drop).map_err(Failure::of_client)
     }
 
     /// It gives one answer at most, so that no request waits while many are assessed.

@@ -15,6 +15,7 @@ use api::{Assessment, Coverage, IdentifyAnswer, SearchAnswer};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use crate::changes::{is_outdated, was_restored};
 use crate::{FilterNews, FilterWatch, Sources};
 
 /// A batch's file, and how many sound spectra come before it there.
@@ -236,9 +237,8 @@ impl Checkpoint {
         for ((key, place), batch) in self.lines.iter().zip(self.coverages()) {
             let searched = batch?;
             // Within one try, it is only a gateway that lags.
-            let was_restored = searched.era != now.era || now.has_fewer_than(&searched.covered);
             let is_lost = match place.start < self.resumed_at {
-                true => was_restored || is_outdated(&searched, &now),
+                true => was_restored(&searched, &now) || is_outdated(&searched, &now),
                 false => judge(&searched, &now),
             };
             outdated.extend(is_lost.then_some(*key));
@@ -353,11 +353,6 @@ fn has_comparable_lists(batch: &Coverage, now: &Coverage) -> bool {
         let [then, now] = [batch, now].map(|it| it.retired_omitted.get(lab).map(|it| &it.version));
         then == now
     })
-}
-
-/// Whether a deposit or a lab that `batch` searched has been taken away by `now`.
-fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
-    batch.covered.keys().any(|lab| now.has_taken_out(lab) || batch.may_have_lost_deposits(lab, now))
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<(BatchKey, IdentifyAnswer)> {

@@ -54,7 +54,6 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "protein-lookup.js",
         "protein-map.js",
         "result.js",
-        "rich-labs.js",
         "run-coverage.js",
         "run.js",
         "saved-run.js",

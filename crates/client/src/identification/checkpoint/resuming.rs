@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::{BatchKey, Checkpoint, Line};
+use crate::changes::grown_labs;
 
 #[derive(Deserialize)]
 struct EarlierAnswer {
@@ -68,14 +69,8 @@ impl Checkpoint {
         let mut grown = BTreeSet::new();
         for (place, batch) in self.lines.values().zip(self.coverages()) {
             let then = batch?;
-            let has_grown = |lab: &&String| match then.covered.get(*lab) {
-                Some(deposits) => now.covered.get(*lab).is_some_and(|now| now > deposits),
-                None => !then.lists(lab),
-            };
             if place.start < self.resumed_at {
-                grown.extend(
-                    now.covered.keys().chain(now.missing.keys()).filter(has_grown).cloned(),
-                );
+                grown.extend(grown_labs(&then, now).cloned());
             }
         }
         self.grown_labs = grown;
