@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::io::{self, BufRead};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -21,6 +22,7 @@ use crate::fasta::{STOP, read_fasta};
 const MAX_PARENTS: usize = 12_000_000;
 const MAX_LETTERS: usize = 200_000_000;
 const MAX_LENGTH: usize = 40;
+const CHAINS_AT_ONCE: usize = 256;
 /// So many parents are weighed ion by ion, if they have so many sides.
 const SHORTLIST: usize = 40;
 const MIN_SIDES: u8 = 4;
@@ -71,24 +73,8 @@ impl Parents {
         if is_nucleic(base_count(&letters), letters.iter().filter(|&&it| it != STOP).count()) {
             return Err(io::Error::other("it is DNA or RNA; give the file of its proteins"));
         }
-        let (mut parents, mut seen, mut offset) = (Vec::new(), FxHashSet::default(), 0);
-        for chain in letters.split(|&it| it == STOP) {
-            for span in spans_of(chain, false).into_iter().filter(|it| it.len() <= MAX_LENGTH) {
-                if seen.insert((&chain[span.clone()], span.start <= 1)) {
-                    parents.extend(forms_of(
-                        &chain[span.clone()],
-                        offset + span.start,
-                        span.start <= 1,
-                    ));
-                }
-            }
-            offset += chain.len() + 1;
-            if parents.len() > MAX_PARENTS {
-                return Err(too_large());
-            }
-        }
-        drop(seen);
-        parents.par_sort_by(|a, b| a.mass.total_cmp(&b.mass));
+        let mut parents = distinct_parents(&letters).ok_or_else(too_large)?;
+        parents.par_sort_by_key(|it| (it.mass.to_bits(), it.start, it.length));
         let mut all = Parents { letters, parents, blocks: Vec::new() };
         all.blocks = all.parents.par_chunks(BLOCK_PARENTS).map(|it| all.index(it)).collect();
         Ok(all)
@@ -161,6 +147,43 @@ impl Parents {
             .map(|it| self.residues_of(&self.parents[it.1]).collect())
             .collect()
     }
+}
+
+/// In any order. `None` if they are too many.
+fn distinct_parents(letters: &[u8]) -> Option<Vec<Parent>> {
+    let mut end = 0;
+    let chains = Vec::from_iter(letters.split(|&it| it == STOP).map(|chain| {
+        end += chain.len() + 1;
+        (end - chain.len() - 1, chain)
+    }));
+    // Only peptides of one length can be alike, so the lengths are sorted out side by side.
+    let by_length = |some: &[(usize, &[u8])]| {
+        let mut starts = vec![Vec::new(); MAX_LENGTH + 1];
+        for (offset, chain) in some {
+            for span in spans_of(chain, false).into_iter().filter(|it| it.len() <= MAX_LENGTH) {
+                starts[span.len()].push(((offset + span.start) as u32, span.start <= 1));
+            }
+        }
+        starts
+    };
+    let parts: Vec<_> = chains.par_chunks(CHAINS_AT_ONCE).map(by_length).collect();
+    let count = AtomicUsize::new(0);
+    let of_length = |length: usize| {
+        let (mut parents, mut seen) = (Vec::new(), FxHashSet::default());
+        for part in &parts {
+            let before = parents.len();
+            for &(start, starts_protein) in &part[length] {
+                let own = &letters[start as usize..][..length];
+                if seen.insert((own, starts_protein)) {
+                    parents.extend(forms_of(own, start as usize, starts_protein));
+                }
+            }
+            let added = parents.len() - before;
+            (count.fetch_add(added, Relaxed) + added <= MAX_PARENTS).then_some(())?;
+        }
+        Some(parents)
+    };
+    Some((0..=MAX_LENGTH).into_par_iter().map(of_length).collect::<Option<Vec<_>>>()?.concat())
 }
 
 /// None if a residue is ambiguous.
