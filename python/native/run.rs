@@ -15,7 +15,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use crate::errors::{faulty, raised, rejected};
 use crate::gateways::Gateways;
 use crate::study::{Gathered, NO_PANIC, Study};
-use crate::variants::Fields;
+use crate::variants::{Fields, Shifts};
 use crate::waiting::{runtime, wait_for};
 use crate::{from_json, reader, to_json};
 
@@ -130,6 +130,22 @@ impl Run {
         });
     }
 
+    /// Takes all the guesses that have been made.
+    fn take(&mut self, mut shifts: PyRefMut<Shifts>) {
+        let (Some(mut input), guesses) = (self.input.take(), std::mem::take(&mut shifts.guesses))
+        else {
+            return;
+        };
+        std::thread::spawn(move || {
+            let mut sent = guesses
+                .into_iter()
+                .map(|it| input.add(0, it).map(|it| input.batches.blocking_send(it).is_ok()));
+            if sent.all(|is_taken| is_taken != Some(false)) {
+                input.end();
+            }
+        });
+    }
+
     /// Sends no further batch, so that no budget is spent on answers that nobody will read.
     fn cancel(&self) {
         self.searching.abort();
@@ -214,9 +230,13 @@ impl Input {
             }
             warnings.extend(entries.warnings().iter().map(ToString::to_string));
         }
+        self.end();
+        Ok((skipped, warnings))
+    }
+
+    fn end(self) {
         if !self.filling.spectra.is_empty() {
             let _ = self.batches.blocking_send(self.filling);
         }
-        Ok((skipped, warnings))
     }
 }

@@ -1,11 +1,13 @@
 //! Guessing the shifts of spectra, and judging the hits of the guesses.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use api::{QuerySpectrum, SearchRequest, SpectrumResult};
 use identify::{Parents, ShiftTrial};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedStr;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde_json::json;
@@ -13,7 +15,9 @@ use spectra::SearchOptions;
 
 use crate::errors::rejected;
 use crate::waiting::PerProcess;
-use crate::{from_json, to_json};
+use crate::{from_json, reader, to_json};
+
+const GUESSED_AT_ONCE: usize = 1000;
 
 /// The fields of the package's `Spectrum`.
 pub type Fields = (f64, Vec<f64>, Vec<f64>, Option<i64>, String);
@@ -30,6 +34,8 @@ pub struct Shifts {
     options: SearchOptions,
     /// Each with its spectrum's file and id.
     trials: Vec<((Option<String>, String), ShiftTrial)>,
+    /// The spectra to search, until a `Run` takes them.
+    pub guesses: Vec<QuerySpectrum>,
 }
 
 #[pymethods]
@@ -43,43 +49,105 @@ impl Shifts {
         let threads = threads()?;
         let parents = py.detach(|| threads.install(|| Parents::read(fasta.as_bytes())));
         let unusable = |error| PyValueError::new_err(format!("cannot use the FASTA file: {error}"));
-        Ok(Shifts { parents: parents.map_err(unusable)?, options, trials: Vec::new() })
+        Ok(Shifts {
+            parents: parents.map_err(unusable)?,
+            options,
+            trials: Vec::new(),
+            guesses: Vec::new(),
+        })
     }
 
-    /// The spectra to search.
-    fn guess(
-        &mut self,
-        py: Python,
-        spectra: Vec<(Option<String>, Fields)>,
-    ) -> PyResult<Vec<Fields>> {
-        let threads = threads()?;
-        let guess = |(file, (precursor_mz, mz, intensity, charge, id)): (_, Fields)| {
-            let query = QuerySpectrum { id, precursor_mz, charge, mz, intensity };
-            let (trial, spectra) = ShiftTrial::new(&query, &self.parents, &self.options)?;
-            Some((((file, query.id), trial), spectra))
+    /// Adds the guesses for some spectra of one sample.
+    fn guess(&mut self, py: Python, sample: Option<String>, spectra: Vec<Fields>) -> PyResult<()> {
+        let query = |(precursor_mz, mz, intensity, charge, id)| QuerySpectrum {
+            id,
+            precursor_mz,
+            charge,
+            mz,
+            intensity,
         };
-        let (trials, spectra): (Vec<_>, Vec<Vec<_>>) =
-            py.detach(|| threads.install(|| spectra.into_par_iter().filter_map(guess).unzip()));
-        self.trials.extend(trials);
-        let fields = |it: QuerySpectrum| (it.precursor_mz, it.mz, it.intensity, it.charge, it.id);
-        Ok(spectra.into_iter().flatten().map(fields).collect())
+        let threads = threads()?;
+        py.detach(|| self.add(&threads, &sample, spectra.into_iter().map(query).collect()));
+        Ok(())
     }
 
-    /// `results` are those of all the guesses, in their order. Gives the fields of each `Variant`.
-    fn judge(&self, results: &str) -> PyResult<Vec<u8>> {
-        let results: Vec<SpectrumResult> = from_json(results)?;
-        let mut rest = &results[..];
-        let found = self.trials.iter().filter_map(|((file, id), trial)| {
-            let it = trial.judge(rest.split_off(..trial.searches)?)?;
+    /// The same for a file. `wanted` has a flag for each sound spectrum. Gives how many of them the file had.
+    fn guess_file(&mut self, py: Python, path: PathBuf, wanted: Vec<bool>) -> PyResult<usize> {
+        let (threads, sample) = (threads()?, Some(path.to_string_lossy().into_owned()));
+        let mut used = 0;
+        let flagged = reader::open(&path)?.flatten().zip(wanted).inspect(|_| used += 1);
+        let mut rest = flagged.filter(|it| it.1).map(|(entry, _)| {
+            let id = &entry.id[..entry.id.floor_char_boundary(api::MAX_ID_BYTES)];
+            QuerySpectrum::new(id, entry.spectrum)
+        });
+        while py
+            .detach(|| self.add(&threads, &sample, rest.by_ref().take(GUESSED_AT_ONCE).collect()))
+        {
+            py.check_signals()?;
+        }
+        drop(rest);
+        Ok(used)
+    }
+
+    /// How many spectra there are to search.
+    fn __len__(&self) -> usize {
+        self.guesses.len()
+    }
+
+    /// `results` have the hits of all the guesses, in their order, as lines of JSON. Gives the fields of each
+    /// `Variant`, whose hit is a place among the results and one among its hits.
+    fn judge(&self, py: Python, results: Vec<PyBackedStr>) -> PyResult<Vec<u8>> {
+        let starts = self
+            .trials
+            .iter()
+            .scan(0, |next, it| Some(std::mem::replace(next, *next + it.1.searches)));
+        let trials = Vec::from_iter(self.trials.iter().zip(starts));
+        let judge = |(((file, id), trial), start): (&((_, _), ShiftTrial), usize)| {
+            let own = results[start..][..trial.searches].iter().map(|lines| {
+                let hits =
+                    lines.lines().map(|it| serde_json::from_str(it).expect("a run wrote it"));
+                SpectrumResult { hits: hits.collect(), ..SpectrumResult::default() }
+            });
+            let own = Vec::from_iter(own);
+            let it = trial.judge(&own)?;
+            let place = |(result, at): (&SpectrumResult, usize)| {
+                Some((at, result.hits.iter().position(|hit| *hit == it.hit)?))
+            };
             Some(json!({
                 "file": file, "id": id, "peptide": it.hit.peptide, "delta_mass": it.delta_mass, "site": it.site,
                 "explanations": it.explanations, "confident": it.is_confident,
                 "first_site": it.sites.0, "last_site": it.sites.1, "shifted_ions": it.shifted_ions,
                 "margin": it.margin, "isotope_error": it.isotope_error, "fasta_peptide": it.unshifted,
                 "held_peptide": it.held_peptide,
-                "shifts_tried": trial.shifts, "hit": (it.hit.lab, it.hit.deposit, it.hit.index, it.hit.score),
+                "shifts_tried": trial.shifts, "hit": own.iter().zip(start..).find_map(place),
             }))
-        });
-        Ok(to_json(Vec::from_iter(found)))
+        };
+        let threads = threads()?;
+        Ok(py.detach(|| {
+            to_json(
+                threads.install(|| trials.into_par_iter().filter_map(judge).collect::<Vec<_>>()),
+            )
+        }))
+    }
+}
+
+impl Shifts {
+    /// False if there were no `spectra`.
+    fn add(
+        &mut self,
+        threads: &ThreadPool,
+        sample: &Option<String>,
+        spectra: Vec<QuerySpectrum>,
+    ) -> bool {
+        let has_any = !spectra.is_empty();
+        let guess = |query: QuerySpectrum| {
+            let (trial, spectra) = ShiftTrial::new(&query, &self.parents, &self.options)?;
+            Some((((sample.clone(), query.id), trial), spectra))
+        };
+        let (trials, spectra): (Vec<_>, Vec<Vec<_>>) =
+            threads.install(|| spectra.into_par_iter().filter_map(guess).unzip());
+        self.trials.extend(trials);
+        self.guesses.extend(spectra.into_iter().flatten());
+        has_any
     }
 }

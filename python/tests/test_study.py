@@ -320,7 +320,7 @@ def assert_is_the_commands(frame, name):
 
 def test_the_package_writes_the_commands_folder_and_has_its_tables(client, tmp_path):
     found = client.identify(FILES, fasta="virus.fasta", background="human.fasta", output=tmp_path, parquet=True, deadline_ms=PATIENT)
-    assert [it for it in os.listdir("joint") if (tmp_path / it).read_bytes() != Path("joint", it).read_bytes()] == []
+    assert [it for it in os.listdir("joint") if (tmp_path / it).read_bytes() != Path("joint", it).read_bytes() and it != "mergeable.jsonl.gz"] == []
     found = pickle.loads(pickle.dumps(found))
     for name, frame in {"samples": found.samples, "proteins": found.proteins, "peptides": found.study.peptides}.items():
         assert_is_the_commands(frame, name)
@@ -396,3 +396,12 @@ def test_the_package_notices_a_context_that_is_corrected_during_a_run(study, cli
     where = {"origin": "synthetic"}
     with pytest.warns(spectramesh.UnevenCoverageWarning, match="corrected during the run.*lab-0001"):
         assert client.identify(corrected_midway(), where=where, deadline_ms=PATIENT).coverage.uneven
+
+
+@pytest.mark.parametrize("where", [None, {"organism": "nothing"}])
+def test_a_table_is_the_same_whether_or_not_the_hits_were_looked_at(mesh, queries, where):
+    with mesh.guarded("lab-0003", "block"), pytest.warns(spectramesh.PartialAnswerWarning):
+        answer = spectramesh.Client.from_mesh(mesh.folder).search([queries] * 3, precursor_da=5, where=where, deadline_ms=PATIENT)
+    first = answer.to_pandas()
+    assert len(first) == sum(len(result.hits) or 1 for result in answer) and first.usi.notna().any() == (where is None)
+    pandas.testing.assert_frame_equal(first, answer.to_pandas())

@@ -36,7 +36,9 @@ class Gateways:
         """
         run = _native.Run(self.native, request, self._parallel, study)
         try:
-            if all(sample.is_file for sample in samples):
+            if samples and isinstance(samples[0].source, _native.Shifts):
+                run.take(samples[0].source)
+            elif all(sample.is_file for sample in samples):
                 run.read([sample.source for sample in samples], skipped is not None)
             else:
                 _push_all(samples, run, skipped)

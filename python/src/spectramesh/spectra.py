@@ -53,6 +53,8 @@ def samples_of(source: Any) -> list[Sample]:
     """Of a path or several, of a table with a row for each spectrum, of one spectrum or of many."""
     if isinstance(source, (str, os.PathLike)):
         source = [source]
+    if isinstance(source, _native.Shifts):
+        return [Sample(None, source)]
     if hasattr(source, "columns"):
         return _samples_of_table(source)
     if _is_one_spectrum(source):

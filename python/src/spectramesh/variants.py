@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import _native
 from .answer import Answer, Coverage, Hit
+from .errors import SpectrumError
 from .identification import Identifications
 from .spectra import Sample, Spectrum, entries_of
 from .tables import frame_of_rows, kinds
@@ -61,17 +62,24 @@ class Variants:
     @classmethod
     def _of(cls, samples: Sequence[Sample], found: Identifications, shifts: _native.Shifts, search: Callable[[Any], Answer]) -> Variants:
         confident = {id(match.hit) for match in found if match.confident}
-        sound = (entry for sample in samples for entry in entries_of(sample.source) if isinstance(entry, Spectrum))
-        rest = ((result.file, it._fields()) for it, result in zip(sound, found.answer, strict=True) if confident.isdisjoint(map(id, result.hits)))
-        guesses: list[Spectrum] = []
-        while some := list(islice(rest, GUESSED_AT_ONCE)):
-            guesses += (Spectrum(*guess) for guess in shifts.guess(some))
-        if not guesses:
+        # A match's hit is the only one of its result that has been made.
+        wanted = [confident.isdisjoint(map(id, vars(result)["_unread"].made.values())) for result in found.answer]
+        done = 0
+        for sample in samples:
+            if sample.is_file:
+                done += shifts.guess_file(sample.source, wanted[done:])
+                continue
+            sound = (entry for entry in entries_of(sample.source) if isinstance(entry, Spectrum))
+            while some := list(islice(sound, GUESSED_AT_ONCE)):
+                shifts.guess(sample.name, [it._fields() for place, it in enumerate(some, done) if wanted[place]])
+                done += len(some)
+        if done != len(wanted):
+            raise SpectrumError("the spectra have changed since they were identified")
+        if not shifts:
             return cls([], found.coverage, found)
-        answer = search(guesses)
-        hits = {(hit.lab, hit.deposit, hit.index, hit.score): hit for result in answer for hit in result.hits}
-        results = json.dumps([{"id": "", "hits": list(map(vars, result.hits))} for result in answer])
-        candidates = [Variant(**{**it, "hit": hits[tuple(it["hit"])]}) for it in json.loads(shifts.judge(results))]
+        answer = search(shifts)
+        judged = json.loads(shifts.judge([vars(result)["_unread"].lines for result in answer]))
+        candidates = [Variant(**{**it, "hit": answer[it["hit"][0]]._hit(it["hit"][1])}) for it in judged]
         return cls(candidates, answer.coverage, found)
 
     def __iter__(self) -> Iterator[Variant]:
