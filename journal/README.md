@@ -36,6 +36,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |
 | [variants.md](variants.md) | How standard searches find a peptide with one substitution |
 | [samples-by-proteins.md](samples-by-proteins.md) | An error rate for proteins that decoys alone understate, merging runs, and asking for the budget |
+| [speed-of-studies.md](speed-of-studies.md) | The search for variants and Python's tables, each several times cheaper |
 | [typed-tables.md](typed-tables.md) | One list of columns for TSV, Parquet and Python |
 | [identification.md](identification.md) | Decoys made from the query, and how their error was measured at 40 billion spectra |
 | [unproven-order.md](unproven-order.md) | When a peak proves the order of two residues |

@@ -44,3 +44,22 @@ On four cores, with seeds 4471 and 8123, `identify` took 10.0, 8.7 and 9.5 s bes
 The old package was not run in the same sitting, and the command was a second slower than before, on a busier machine. So some of the gain in the ratio may not be the change's. Python still uses 3 to 4 s more CPU.
 
 With ten times the spectra, once and on twenty shared cores, `identify` took 73 s and 1.9 GB, against the command's 54 s and 257 MB. **There it takes 1.33 times as long.**
+
+## One copy of coverage, corrections and retries
+
+The sum of a run's coverage was written in Rust, in Python and in JavaScript. So were the checks of `as_of` and `after`, and the page had its own retries, corrections and splitting of look-ups. Several bugs had been fixed in one copy and found again in another.
+
+| Rule | Its one place in `client` | Python | The page |
+|---|---|---|---|
+| A run's coverage | `summary.rs` | Calls it | Calls it |
+| `as_of` and `after` | `earlier_search.rs`, which was the command's | Calls it | Has neither |
+| What has changed since a batch | `changes.rs` | Does not resume | Calls it |
+| Corrected contexts | `corrections.rs` | `identify` calls it, and had no check before | Calls it |
+| Retries | `retries.rs` | Called it already | Now also for look-ups, q-values and digests |
+| Splitting a look-up | `sequence_parts.rs` | Called it already | Calls it |
+
+The page draws its coverage without waiting, so a second instance of the engine answers such questions on the main thread. They keep no state: the page hands back the last answer. The look-up is the command's own `async` function, polled by hand each time a reply comes.
+The module grew from 852 to 960 kB. The page now keeps trying for 20 s, as its searches do, where it made six attempts.
+
+Python's `identify` feeds the command's `Identification` as the batches pass, so its folder equals the command's to the byte. We did not move it onto the command's checkpoint: that keeps only each spectrum's best hit, and needs files.
+Two small things stay outside Rust: the page's rule for keeping a repeated batch, which cannot know which lab gave a decoy's hit, and Python's fetching of omitted lists.
