@@ -7,7 +7,7 @@
 //! header | an extent for each ion | a mean for each ion | peptide | levels for each row | blocks
 //! ```
 //! Each ion has a *row*, in order of position. A *block* has a line for each row, with four bits for each
-//! lane of eight groups. They name one of the row's 16 *levels*, which is near the share of that lane's peak.
+//! lane of eight groups, from a multiple of eight on. They name one of the row's 16 *levels*, which is near the share of that lane's peak.
 //! A lane has at most one peak in a row. Every column is in the core or not as a whole: the header names the
 //! dense ones, and a [posting](super::posting) says it of its own.
 //!
@@ -75,6 +75,12 @@ impl Family {
     pub fn groups(&self) -> Range<usize> {
         self.first_group.into()..usize::from(self.first_group) + usize::from(self.groups)
     }
+
+    /// Counted from the sheet's first group.
+    #[inline(always)]
+    pub fn blocks(&self) -> Range<usize> {
+        self.groups().start / BLOCK_GROUPS..self.groups().end.div_ceil(BLOCK_GROUPS)
+    }
 }
 
 impl Header {
@@ -122,7 +128,7 @@ impl<'a> Sheet<'a> {
             means: part(bytes, means, ions)?,
             peptide: part(bytes, peptide, header.peptide_bytes as usize)?,
             levels: part(bytes, levels, ions + 1)?,
-            lines: part(bytes, blocks, (ions + 1) * family.groups().len().div_ceil(BLOCK_GROUPS))?,
+            lines: part(bytes, blocks, (ions + 1) * family.blocks().len())?,
         })
     }
 }

@@ -208,10 +208,11 @@ impl FamilyWriter {
         for (nth, row) in rows.iter().enumerate() {
             row.columns.iter().for_each(|column| columns[column.group].push((nth, &column.shares)));
         }
-        let mut lines =
-            vec![RowLine::zeroed(); (rows.len() + 1) * self.groups.div_ceil(BLOCK_GROUPS)];
+        let before = self.first_group % BLOCK_GROUPS;
+        let blocks = (before + self.groups).div_ceil(BLOCK_GROUPS);
+        let mut lines = vec![RowLine::zeroed(); (rows.len() + 1) * blocks];
         let mut set = |row: usize, place: usize, level: u8| {
-            let (group, lane) = (place / LANES, place % LANES);
+            let (group, lane) = (before + place / LANES, place % LANES);
             let line = &mut lines[group / BLOCK_GROUPS * (rows.len() + 1) + row];
             line.0[lane / NIBBLES][group % BLOCK_GROUPS] |=
                 u16::from(level) << (4 * (lane % NIBBLES));

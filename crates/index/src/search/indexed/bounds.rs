@@ -15,15 +15,15 @@ use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{VECTOR, Vector, Vectors, Words, both_halves};
 use crate::prefetch;
 use crate::sheet::dense::{DENSE_IONS, DenseRow, SHARES_PER_BYTE};
-use crate::sheet::family::NIBBLES;
+use crate::sheet::family::{BLOCK_GROUPS, NIBBLES};
 use crate::sheet::posting::{Posting, SLOTS};
 use crate::sheet::{Damaged, TILE, WHOLE_SHARE, ones};
 
 /// A group's bound is a sum of factors times shares, without so many low bits. No sum then passes 16
 /// bits: the shares of a class's singles, or of 64 columns, add up to less than 52 wholes.
-const DROPPED_BITS: u32 = 13;
+pub(super) const DROPPED_BITS: u32 = 13;
 /// A product with a row lacks 8 bits, and its share 2 more. So many of its units make one of a bound.
-pub(super) const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
+const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
 /// Lanes whose numbers are equal modulo this share a sum. Eight rule out hardly more groups.
 const CLASSES: usize = NIBBLES;
 const TILE_VECTORS: usize = TILE / (2 * VECTOR);
@@ -43,8 +43,9 @@ impl GroupBounds {
     }
 
     #[inline(always)]
-    pub fn of(&mut self, group: usize) -> &mut u16 {
-        &mut bytemuck::must_cast_mut::<_, [u16; SLOTS]>(self)[group % SLOTS]
+    pub fn of_block(&mut self, block: usize) -> &mut BlockBounds {
+        const BLOCKS: usize = SLOTS / BLOCK_GROUPS;
+        &mut bytemuck::must_cast_mut::<_, [_; BLOCKS]>(self)[block % BLOCKS]
     }
 
     /// Those of a tile's groups whose bound is at least `least`.
@@ -56,12 +57,16 @@ impl GroupBounds {
     }
 }
 
-/// The part of a group's bound that its family's core has no share in.
-#[derive(Clone, Copy)]
+/// A number for each group of a family's block, in the unit of a group's bound.
+pub(super) type BlockBounds = [u16; BLOCK_GROUPS];
+type TileBounds = [BlockBounds; TILE / BLOCK_GROUPS];
+
+/// The parts of a tile's bounds that no core has a share in.
+#[derive(Clone, Copy, Zeroable)]
 pub(super) struct Rest {
-    pub singles: [u16; CLASSES],
+    pub singles: [TileBounds; CLASSES],
     /// For all lanes.
-    pub shared: u16,
+    pub shared: TileBounds,
 }
 
 /// Memory for one range at a time.
@@ -184,10 +189,15 @@ impl Sums {
 
     /// It lacks the dense rows.
     #[inline(always)]
-    pub fn rest_of(&self, group: usize) -> Rest {
-        let sums: &[[u32; SLOTS]; (1 << 16) / SLOTS] = bytemuck::must_cast_ref(&self.sums);
-        let sum_of = |row: usize| (sums[row][group % SLOTS] >> 16) as u16;
-        Rest { singles: std::array::from_fn(|class| sum_of(2 * class)), shared: sum_of(1) }
+    pub fn find_rest(&self, vectors: impl Vectors, tile: usize, rest: &mut Rest) {
+        let Rest { singles: [a, b, c, d], shared } = rest;
+        for (out, row) in [(a, 0), (b, 2), (c, 4), (d, 6), (shared, 1)] {
+            let [[first, second], [third, fourth]] = &self.sums[row][tile % TILES];
+            *out = bytemuck::cast([
+                vectors.load(first).high_halves(vectors.load(second)).words(),
+                vectors.load(third).high_halves(vectors.load(fourth)).words(),
+            ]);
+        }
     }
 
     /// Makes the bounds from the dense rows and the sums.
@@ -230,18 +240,23 @@ impl Sums {
     }
 }
 
-/// What a set of dense ions adds to the bounds of a tile's groups.
-#[inline(always)]
-pub(super) fn dense_sums(
-    vectors: impl Vectors,
-    (range, plan): (&SheetRange<'_>, &Plan),
-    tile: usize,
-    ions: u64,
-) -> [u16; TILE] {
-    let terms = ones(ions).map(|ion| (ion, both_halves(plan.dense_tags()[ion].factor)));
-    let [high, low] =
-        add_rows(vectors, &range.sheet.dense_rows()[tile], terms, ions.count_ones() as usize);
-    bytemuck::cast([high.words(), low.words()])
+impl Rest {
+    /// Adds a set of dense ions.
+    #[inline(always)]
+    pub fn add_rows(
+        &mut self,
+        vectors: impl Vectors,
+        (range, plan): (&SheetRange<'_>, &Plan),
+        tile: usize,
+        ions: u64,
+    ) {
+        let terms = ones(ions).map(|ion| (ion, both_halves(plan.dense_tags()[ion].factor)));
+        let rows = &range.sheet.dense_rows()[tile];
+        let [high, low] = add_rows(vectors, rows, terms, ions.count_ones() as usize);
+        let [first, second]: [Words; TILE_VECTORS] = bytemuck::cast(self.shared);
+        let sums = [high.add_halves(vectors.load(&first)), low.add_halves(vectors.load(&second))];
+        self.shared = bytemuck::cast([sums[0].words(), sums[1].words()]);
+    }
 }
 
 /// Each of the `count` terms is an ion, and its factor in both halves.

@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use super::bounds::{self, GroupBounds, Rest, Sums};
+use bytemuck::Zeroable;
+
+use super::bounds::{GroupBounds, Rest, Sums};
 use super::core_terms::{CoreTerms, Places};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
@@ -22,14 +24,15 @@ pub(super) const FEWEST_MEMBERS: u32 = 6;
 /// that could win if the peptide needs at least [`CLOSE`] hundredths of that bound, as it does with a bar.
 const MARGIN: u32 = 4;
 const CLOSE: u32 = 80;
-/// A header, and the extents and the peptide of a usual core.
-const HEADER_LINES: usize = 5;
+/// All that a usual core has before its blocks.
+const HEADER_LINES: usize = 16;
+const TILE_BLOCKS: usize = TILE / BLOCK_GROUPS;
 
 #[derive(Default)]
 pub(super) struct Families {
     opened: Vec<Opened>,
     /// In order of group.
-    members: Vec<Member>,
+    members: Vec<Members>,
     terms: CoreTerms,
 }
 
@@ -40,9 +43,11 @@ struct Opened {
     highest: u16,
 }
 
-#[derive(Clone, Copy)]
-struct Member {
-    group: u16,
+/// Those of one family in one tile.
+#[derive(Clone, Copy, Zeroable)]
+struct Members {
+    tile: usize,
+    set: u64,
     rest: Rest,
 }
 
@@ -74,10 +79,9 @@ impl Families {
                 continue;
             }
             let start = self.members.len();
-            for (tile, set) in tiles() {
-                let groups = ones(set).map(|place| tile * TILE + place);
-                self.members
-                    .extend(groups.map(|it| Member { group: it as u16, rest: sums.rest_of(it) }));
+            for (tile, set) in tiles().filter(|&(_, set)| set != 0) {
+                let members = self.members.push_mut(Members { tile, set, ..Zeroable::zeroed() });
+                sums.find_rest(vectors, tile, &mut members.rest);
             }
             let members = start..self.members.len();
             self.opened.push(Opened {
@@ -106,20 +110,11 @@ impl Families {
             let (core, members) =
                 (range.sheet.core(&one.family)?, &mut self.members[one.members.clone()]);
             one.terms = self.terms.add(vectors, &core, query, prefetch_queue);
-            let blocks = members.chunk_by(|a, b| a.block(&one.family) == b.block(&one.family));
-            self.terms.prefetch(
-                vectors,
-                &core,
-                blocks.map(|some| some[0].block(&one.family)),
-                prefetch_queue,
-            );
-            for some in members.chunk_by_mut(|a, b| a.tile() == b.tile()) {
+            for members in members {
+                let blocks = members.blocks().map(|block| block - one.family.blocks().start);
+                self.terms.prefetch(vectors, &core, blocks, prefetch_queue);
                 let others = plan.dense_ions & !core.dense_ions;
-                let dense = bounds::dense_sums(vectors, (range, plan), some[0].tile(), others);
-                for member in some {
-                    member.rest.shared =
-                        member.rest.shared.saturating_add(dense[usize::from(member.group) % TILE]);
-                }
+                members.rest.add_rows(vectors, (range, plan), members.tile, others);
             }
         }
         Ok(())
@@ -134,26 +129,25 @@ impl Families {
         prefetch_queue: &mut PrefetchQueue,
     ) -> Result<(), Damaged> {
         for one in &mut self.opened {
-            let (core, family) = (range.sheet.core(&one.family)?, &one.family);
-            let members = &self.members[one.members.clone()];
-            for some in members.chunk_by(|a, b| a.block(family) == b.block(family)) {
-                let sums = self.terms.add_up(
-                    vectors,
-                    (&core, &one.terms),
-                    some[0].block(family),
-                    prefetch_queue,
-                );
-                for &Member { group, rest } in some {
-                    let nth = usize::from(group).wrapping_sub(family.groups().start) % BLOCK_GROUPS;
-                    let classes = sums.iter().zip(rest.singles);
-                    let best = classes.fold(0, |best, (core, singles)| {
-                        best.max(u32::from(core[nth]) + u32::from(singles))
-                    });
-                    let bound = bounds.of(group.into());
-                    *bound = (best + u32::from(rest.shared)).min((*bound).into()) as u16;
-                    one.highest = one.highest.max(*bound);
+            let (core, mut highest) = (range.sheet.core(&one.family)?, [0; BLOCK_GROUPS]);
+            for members @ Members { set, rest, .. } in &self.members[one.members.clone()] {
+                for block in members.blocks() {
+                    let (terms, nth) = ((&core, &one.terms), block - one.family.blocks().start);
+                    let sums = self.terms.add_up(vectors, terms, nth, prefetch_queue);
+                    let (own, place) = (bounds.of_block(block), block % TILE_BLOCKS);
+                    let set = u16::from(set.to_le_bytes()[place]);
+                    for group in 0..BLOCK_GROUPS {
+                        let best = sums.iter().zip(&rest.singles).fold(0, |best, (core, singles)| {
+                            core[group].saturating_add(singles[place][group]).max(best)
+                        });
+                        let is_member = u16::from(set & 1 << group != 0).wrapping_neg();
+                        let bound = best.saturating_add(rest.shared[place][group]);
+                        own[group] = own[group].min(bound | !is_member);
+                        highest[group] = highest[group].max(own[group] & is_member);
+                    }
                 }
             }
+            one.highest = highest.into_iter().fold(0, u16::max);
         }
         Ok(())
     }
@@ -185,14 +179,12 @@ impl Families {
     }
 }
 
-impl Member {
+impl Members {
+    /// Those that have a member, counted from the sheet's first group.
     #[inline(always)]
-    fn tile(&self) -> usize {
-        usize::from(self.group) / TILE
-    }
-
-    #[inline(always)]
-    fn block(&self, family: &Family) -> usize {
-        (usize::from(self.group) - family.groups().start) / BLOCK_GROUPS
+    fn blocks(&self) -> impl Iterator<Item = usize> + use<> {
+        const LOW_BITS: u64 = u64::from_ne_bytes([0x7f; _]);
+        let (tile, filled) = (self.tile, (((self.set & LOW_BITS) + LOW_BITS) | self.set) & !LOW_BITS);
+        ones(filled).map(move |bit| (tile * TILE + bit) / BLOCK_GROUPS)
     }
 }
