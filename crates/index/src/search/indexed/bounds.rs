@@ -21,9 +21,9 @@ use crate::sheet::{Damaged, TILE, WHOLE_SHARE, ones};
 
 /// A group's bound is a sum of factors times shares, without so many low bits. No sum then passes 16
 /// bits: the shares of a class's singles, or of 64 columns, add up to less than 52 wholes.
-pub(super) const DROPPED_BITS: u32 = 13;
+const DROPPED_BITS: u32 = 13;
 /// A product with a row lacks 8 bits, and its share 2 more. So many of its units make one of a bound.
-const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
+pub(super) const ROW_UNITS: u16 = (1 << (DROPPED_BITS - 8)) / SHARES_PER_BYTE as u16;
 /// Lanes whose numbers are equal modulo this share a sum. Eight rule out hardly more groups.
 const CLASSES: usize = NIBBLES;
 const TILE_VECTORS: usize = TILE / (2 * VECTOR);

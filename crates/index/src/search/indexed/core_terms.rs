@@ -7,29 +7,23 @@
 //! The levels lack the factors times the lane's [errors](crate::sheet::family). Any part of the factors that is
 //! a multiple of the rows' means adds nothing to that. So it is at most the length of what is left of the
 //! factors, times the length of the errors. That is one more term, and is small for a query of the same peptide.
-//!
-//! A term's products with its row's levels are worked out once, as bytes. One shuffle then gives those of many
-//! lanes, and a *bundle* of plain terms is added up in bytes too.
 
 use std::ops::Range;
 
 use bytemuck::{cast, must_cast_ref};
 
-use super::bounds::{BlockBounds, DROPPED_BITS};
-use super::pairs::{PADDED_PEAKS, Tag};
+use super::bounds::{BlockBounds, ROW_UNITS};
+use super::pairs::{AT_ONCE, PADDED_PEAKS, Tag};
 use super::prefetch_queue::PrefetchQueue;
 use super::query_runs::QueryRuns;
-use super::vectors::{VECTOR, Vector, Vectors, parts_of};
-use crate::sheet::dense::SHARES_PER_BYTE;
-use crate::sheet::family::{BLOCK_GROUPS, Core, LEVELS, MAX_ROWS, NIBBLES, RowLine};
+use super::vectors::{VECTOR, Vector, Vectors, both_halves, parts_of};
 use crate::sheet::LANES;
+use crate::sheet::family::{BLOCK_GROUPS, Core, LEVELS, MAX_ROWS, NIBBLES, RowLine};
 
 /// Those of all the families that a range has opened.
 pub(super) struct CoreTerms {
     plain: Vec<Term>,
     rivals: Vec<Term>,
-    /// What the open bundle has left of a byte.
-    room: u8,
     /// Those of the last core that have a term.
     rows: [u32; MAX_ROWS],
     row_count: usize,
@@ -40,41 +34,22 @@ pub(super) struct CoreTerms {
 pub(super) struct Places {
     pub plain: Range<usize>,
     pub rivals: Range<usize>,
+    /// How many of them have a factor.
+    pub lossy: usize,
 }
 
 #[derive(Clone, Copy)]
 struct Term {
-    /// For each level, in the unit of a group's bound.
-    products: [u8; LEVELS],
+    /// In both halves.
+    factor: u32,
     row: u8,
-    /// It ends a bundle, or the rivals for one peak.
+    /// No rival for the same peak follows.
     is_last: bool,
-}
-
-impl Term {
-    /// Its factor is one of so many `parts` of this one.
-    #[inline(always)]
-    fn new(core: &Core<'_>, row: usize, factor: u32, parts: u32) -> Term {
-        let factor = if parts == 1 { factor } else { factor.div_ceil(parts) };
-        let products = core.levels[row].map(|level| product(level, factor) as u8);
-        Term { products, row: row as u8, is_last: false }
-    }
-
-    /// For each product to fit a byte, a factor must be split into so many.
-    #[inline(always)]
-    fn parts(core: &Core<'_>, row: usize, factor: u32) -> u32 {
-        product(core.levels[row][LEVELS - 1], factor) / 254 + 1
-    }
-}
-
-#[inline(always)]
-fn product(level: u8, factor: u32) -> u32 {
-    (u32::from(level) * factor).div_ceil((1 << DROPPED_BITS) / SHARES_PER_BYTE)
 }
 
 impl Default for CoreTerms {
     fn default() -> CoreTerms {
-        CoreTerms { plain: Vec::new(), rivals: Vec::new(), room: 0, rows: [0; _], row_count: 0 }
+        CoreTerms { plain: Vec::new(), rivals: Vec::new(), rows: [0; _], row_count: 0 }
     }
 }
 
@@ -88,7 +63,6 @@ impl CoreTerms {
     #[inline(always)]
     pub fn add(
         &mut self,
-        vectors: impl Vectors,
         core: &Core<'_>,
         query: &QueryRuns,
         prefetch_queue: &mut PrefetchQueue,
@@ -102,55 +76,39 @@ impl CoreTerms {
             let reaching = (first..query.peak_count)
                 .take_while(|&it| query.lowest[it] <= extent.lowest() + extent.width());
             // Each is a factor above the number of its peak.
-            let keys = reaching.map(|it| u32::from(Tag::of(&query.tags[it]).factor) << 16 | it as u32);
-            let two = keys.fold([0, 0], |[one, other], key| [one.max(key), other.max(one.min(key))]);
+            let keys =
+                reaching.map(|it| u32::from(Tag::of(&query.tags[it]).factor) << 16 | it as u32);
+            let two =
+                keys.fold([0, 0], |[one, other], key| [one.max(key), other.max(one.min(key))]);
             (best[count % MAX_ROWS], self.rows[count % MAX_ROWS]) = (two, row);
             count += usize::from(two[0] != 0);
         }
 
-        let (starts, rows) = ([self.plain.len(), self.rivals.len()], self.rows);
-        let (mut factors, mut rows) = ([[0; MAX_ROWS]; 2], &rows[..]);
+        let (starts, mut rows) = ([self.plain.len(), self.rivals.len()], self.rows.iter());
+        let mut factors = [[0; MAX_ROWS]; 2];
         for alike in best[..count].chunk_by(|one, other| one[0] == other[0]) {
-            let rows = rows.split_off(..alike.len()).expect("each has a row");
-            let (first, mut parts) = (alike[0][0] >> 16, 0);
-            for (keys, row) in alike.iter().zip(rows.iter().map(|&it| it as usize % MAX_ROWS)) {
-                let least = if alike.len() == 1 { first } else { keys[1] >> 16 };
-                (factors[0][row], factors[1][row]) = (least as u16, first as u16);
-                self.add_plain(core, row, least);
-                if alike.len() > 1 {
-                    parts = parts.max(Term::parts(core, row, first - least));
-                }
-            }
-            for _ in 0..parts {
-                for ((keys, &row), nth) in alike.iter().zip(rows).zip(1..) {
-                    let term = Term::new(core, row as usize, first - (keys[1] >> 16), parts);
-                    self.rivals.push(Term { is_last: nth == alike.len(), ..term });
-                }
+            for ((nth, keys), &row) in (1..).zip(alike).zip(&mut rows) {
+                let is_last = nth == alike.len();
+                let term = |factor| Term { factor: both_halves(factor), row: row as u8, is_last };
+                let [first, second] = keys.map(|key| (key >> 16) as u16);
+                let least = if alike.len() == 1 { first } else { second };
+                self.plain.extend((least > 0).then_some(term(least)));
+                self.rivals.extend((alike.len() > 1).then_some(term(first - least)));
+                (factors[0][row as usize % MAX_ROWS], factors[1][row as usize % MAX_ROWS]) =
+                    (least, first);
             }
         }
-        self.add_plain(core, core.extents.len(), length_beside(core, &factors));
-        self.end_bundle();
-        (self.rows[count], self.row_count) = (core.extents.len() as u32, count + 1);
-        Places { plain: starts[0]..self.plain.len(), rivals: starts[1]..self.rivals.len() }
-    }
-
-    #[inline(always)]
-    fn add_plain(&mut self, core: &Core<'_>, row: usize, factor: u32) {
-        let parts = Term::parts(core, row, factor);
-        let term = Term::new(core, row, factor, parts);
-        for _ in 0..parts * u32::from(factor > 0) {
-            if term.products[LEVELS - 1] > self.room {
-                self.end_bundle();
-            }
-            self.room -= term.products[LEVELS - 1];
-            self.plain.push(term);
+        let (mut left, row) = (length_beside(core, &factors), core.extents.len() as u8);
+        while left > 0 {
+            let factor = left.min(u16::MAX.into());
+            self.plain.push(Term { factor: both_halves(factor as u16), row, is_last: true });
+            left -= factor;
         }
-    }
-
-    #[inline(always)]
-    fn end_bundle(&mut self) {
-        self.plain.last_mut().into_iter().for_each(|term| term.is_last = true);
-        self.room = u8::MAX;
+        let lossy = self.plain.len() + self.rivals.len() - starts[0] - starts[1];
+        let filled_up = self.plain.len().next_multiple_of(AT_ONCE);
+        self.plain.resize(filled_up, Term { factor: 0, row, is_last: true });
+        (self.rows[count], self.row_count) = (row.into(), count + 1);
+        Places { plain: starts[0]..self.plain.len(), rivals: starts[1]..self.rivals.len(), lossy }
     }
 
     /// Asks for what the last core's terms need of these blocks.
@@ -185,24 +143,26 @@ impl CoreTerms {
         prefetch_queue: &mut PrefetchQueue,
     ) -> [BlockBounds; NIBBLES] {
         let lines = &core.lines[block * core.levels.len()..][..core.levels.len()];
-        let (mut queue, nothing) = (prefetch_queue.front::<5>(), vectors.splat(0));
-        let (mut sums, mut bundle) = ([nothing; NIBBLES], [nothing; 2]);
-        for term in &self.plain[places.plain.clone()] {
-            let [low, high] = products(vectors, lines, term);
-            bundle = [bundle[0] + low, bundle[1] + high];
-            if term.is_last {
-                queue.ask();
-                let more = by_class(std::mem::replace(&mut bundle, [nothing; 2]));
+        let products = |term: &Term| products(vectors, (core.levels, lines), term);
+        let mut queue = prefetch_queue.front::<AT_ONCE>();
+        // They start with all that rounding down can lose.
+        let terms = places.lossy;
+        let mut sums = [vectors.splat(both_halves(terms as u16 + ROW_UNITS - 1)); NIBBLES];
+        for some in self.plain[places.plain.clone()].as_chunks::<AT_ONCE>().0 {
+            queue.ask();
+            for term in some {
+                let more = products(term);
                 (0..NIBBLES).for_each(|class| sums[class] = sums[class].add_halves(more[class]));
             }
         }
-        let mut best = [nothing; NIBBLES];
+        let mut best = [vectors.splat(0); NIBBLES];
         for term in &self.rivals[places.rivals.clone()] {
-            let products = by_class(products(vectors, lines, term));
+            let products = products(term);
             for class in 0..NIBBLES {
                 best[class] = best[class].max_halves(products[class]);
                 if term.is_last {
-                    (sums[class], best[class]) = (sums[class].add_halves(best[class]), nothing);
+                    (sums[class], best[class]) =
+                        (sums[class].add_halves(best[class]), vectors.splat(0));
                 }
             }
         }
@@ -210,7 +170,7 @@ impl CoreTerms {
         for (highest, sums) in highest.iter_mut().zip(sums) {
             let [a, b, c, d]: [[u16; BLOCK_GROUPS]; LANES / NIBBLES] = cast(sums.words());
             for group in 0..BLOCK_GROUPS {
-                highest[group] = a[group].max(b[group]).max(c[group].max(d[group]));
+                highest[group] = a[group].max(b[group]).max(c[group].max(d[group])) / ROW_UNITS;
             }
         }
         highest
@@ -238,17 +198,24 @@ fn length_beside(core: &Core<'_>, [least, most]: &[[u16; MAX_ROWS]; 2]) -> u32 {
     ((sum as f64).sqrt() / 16.0) as u32 + 1
 }
 
-/// A term's products for the low nibbles of its line, and for the high ones.
+/// A term's products for each class of lanes. They lack 8 bits.
 #[inline(always)]
-fn products<V: Vectors>(vectors: V, lines: &[RowLine], term: &Term) -> [Vector<V>; 2] {
+fn products<V: Vectors>(
+    vectors: V,
+    (levels, lines): (&[[u8; LEVELS]], &[RowLine]),
+    term: &Term,
+) -> [Vector<V>; NIBBLES] {
     const NIBBLE: u32 = 0x0f0f_0f0f;
-    let line = vectors.load(must_cast_ref(&lines[usize::from(term.row)]));
-    [(line & NIBBLE).look_up(&term.products), (line >> 4 & NIBBLE).look_up(&term.products)]
-}
-
-/// Widens those bytes to halves.
-#[inline(always)]
-fn by_class<V: Vectors>([low, high]: [Vector<V>; 2]) -> [Vector<V>; NIBBLES] {
-    const BYTE: u32 = 0x00ff_00ff;
-    [low & BYTE, high & BYTE, low >> 8 & BYTE, high >> 8 & BYTE]
+    let (line, levels) = (
+        vectors.load(must_cast_ref(&lines[usize::from(term.row)])),
+        &levels[usize::from(term.row)],
+    );
+    let (low, high) = ((line & NIBBLE).look_up(levels), (line >> 4 & NIBBLE).look_up(levels));
+    // The low byte that stays beside a high one only raises a bound.
+    [
+        low.raise_halves().scale_halves(term.factor),
+        high.raise_halves().scale_halves(term.factor),
+        low.scale_halves(term.factor),
+        high.scale_halves(term.factor),
+    ]
 }

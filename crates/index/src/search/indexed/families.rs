@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytemuck::Zeroable;
 
-use super::bounds::{GroupBounds, Rest, Sums};
+use super::bounds::{BlockBounds, GroupBounds, Rest, Sums};
 use super::core_terms::{CoreTerms, Places};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
@@ -26,6 +26,7 @@ const MARGIN: u32 = 4;
 const CLOSE: u32 = 80;
 /// All that a usual core has before its blocks.
 const HEADER_LINES: usize = 16;
+const BITS: BlockBounds = [1, 2, 4, 8, 16, 32, 64, 128];
 const TILE_BLOCKS: usize = TILE / BLOCK_GROUPS;
 
 #[derive(Default)]
@@ -109,7 +110,7 @@ impl Families {
         for one in &mut self.opened {
             let (core, members) =
                 (range.sheet.core(&one.family)?, &mut self.members[one.members.clone()]);
-            one.terms = self.terms.add(vectors, &core, query, prefetch_queue);
+            one.terms = self.terms.add(&core, query, prefetch_queue);
             for members in members {
                 let blocks = members.blocks().map(|block| block - one.family.blocks().start);
                 self.terms.prefetch(vectors, &core, blocks, prefetch_queue);
@@ -135,16 +136,16 @@ impl Families {
                     let (terms, nth) = ((&core, &one.terms), block - one.family.blocks().start);
                     let sums = self.terms.add_up(vectors, terms, nth, prefetch_queue);
                     let (own, place) = (bounds.of_block(block), block % TILE_BLOCKS);
-                    let set = u16::from(set.to_le_bytes()[place]);
-                    for group in 0..BLOCK_GROUPS {
-                        let best = sums.iter().zip(&rest.singles).fold(0, |best, (core, singles)| {
-                            core[group].saturating_add(singles[place][group]).max(best)
-                        });
-                        let is_member = u16::from(set & 1 << group != 0).wrapping_neg();
-                        let bound = best.saturating_add(rest.shared[place][group]);
-                        own[group] = own[group].min(bound | !is_member);
-                        highest[group] = highest[group].max(own[group] & is_member);
-                    }
+                    let classes = sums.iter().zip(&rest.singles);
+                    let best = classes.fold([0; _], |best, (&core, singles)| {
+                        each(best, each(core, singles[place], u16::saturating_add), u16::max)
+                    });
+                    let bound = each(best, rest.shared[place], u16::saturating_add);
+                    let set = [set.to_le_bytes()[place].into(); _];
+                    let mask =
+                        each(set, BITS, |set, bit| if set & bit == 0 { 0 } else { u16::MAX });
+                    *own = each(*own, each(bound, mask, |bound, mask| bound | !mask), u16::min);
+                    highest = each(highest, each(*own, mask, u16::min), u16::max);
                 }
             }
             one.highest = highest.into_iter().fold(0, u16::max);
@@ -179,12 +180,19 @@ impl Families {
     }
 }
 
+/// It becomes one instruction.
+#[inline(always)]
+fn each(one: BlockBounds, other: BlockBounds, both: impl Fn(u16, u16) -> u16) -> BlockBounds {
+    std::array::from_fn(|group| both(one[group], other[group]))
+}
+
 impl Members {
     /// Those that have a member, counted from the sheet's first group.
     #[inline(always)]
     fn blocks(&self) -> impl Iterator<Item = usize> + use<> {
         const LOW_BITS: u64 = u64::from_ne_bytes([0x7f; _]);
-        let (tile, filled) = (self.tile, (((self.set & LOW_BITS) + LOW_BITS) | self.set) & !LOW_BITS);
+        let (tile, filled) =
+            (self.tile, (((self.set & LOW_BITS) + LOW_BITS) | self.set) & !LOW_BITS);
         ones(filled).map(move |bit| (tile * TILE + bit) / BLOCK_GROUPS)
     }
 }
