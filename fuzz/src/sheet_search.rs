@@ -10,7 +10,7 @@ use spectra::{Distinct, Entry, FragmentTolerance, Hit, Query, SearchOptions, Spe
 use crate::index_files::PRECURSOR_MZ;
 
 const MAX_STEPS: usize = 1000;
-const MAX_SPECTRA: usize = 400;
+const MAX_SPECTRA: usize = 500;
 
 fn library_and_query(steps: &[[u8; 4]]) -> (Vec<Entry>, Spectrum) {
     let mut entries = Vec::new();
@@ -88,7 +88,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         [[100 + nth % 30, nth % 9, 0, 60 + nth], [40, nth, 7, 40], [200, nth, nth / 18, 1]].concat()
     });
     let steps: Vec<u8> = peaks.chain(replicates).collect();
-    let family = (0..30).flat_map(|nth| [[100 + nth, nth % 3, 0, 250 - 5 * nth], [200, 0, 1, 12]]);
+    let family = (0..30).flat_map(|nth| [[100 + nth, nth % 3, 0, 250 - 5 * nth], [200, 0, 1, 14]]);
     let with_family = [steps.clone(), family.flatten().collect()].concat();
     let seeds = [([20, 0x90, 0], &steps), ([50, 0x25, 60], &steps), ([20, 0x90, 14], &with_family)];
     seeds.map(|(options, steps)| [&options[..], steps].concat()).into()

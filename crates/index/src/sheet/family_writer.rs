@@ -15,8 +15,8 @@ use super::list_writer::{ListWriter, PostingPlace};
 use super::posting::Length;
 use super::{LANES, WHOLE_SHARE, ones};
 
-/// A peptide with fewer replicates has no core.
-pub(super) const FEWEST_REPLICATES: usize = 192;
+/// A peptide with fewer replicates has no core. Those from 192 on would add 3 bytes a spectrum, and save no time.
+pub(super) const FEWEST_REPLICATES: usize = 384;
 /// Of the lanes, so many in a hundred must have a row's ion.
 const RAREST: usize = 25;
 const MOST_IONS: usize = 48;

@@ -69,7 +69,7 @@ fn check_families(seed: u64) {
         let peptide = (1..peptides).take_while(|_| random.random_ratio(1, 3)).count();
         (peptide, patterns[peptide].measure(random, &common))
     };
-    let sizes = [(); 3].map(|()| *[1, 191, 192, 400, 400, 3000].choose(random).unwrap());
+    let sizes = [(); 3].map(|()| *[1, 383, 384, 600, 600, 3000].choose(random).unwrap());
     let deposits = sizes.map(|size| {
         Vec::from_iter((0..size).map(|index| {
             let (peptide, spectrum) = measure(random);

@@ -101,7 +101,7 @@ fn real_lab(path: PathBuf) -> Vec<Entry> {
     items.filter_map(entry).collect()
 }
 
-/// These labs have up to 258 spectra of a peptide. Each is deposited four times, to make families of them.
+/// These labs have up to 258 spectra of a peptide. Each is deposited six times, to make families of them.
 #[test]
 #[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn real_replicates() {
@@ -110,7 +110,7 @@ fn real_replicates() {
         let (asked, held): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.index % 8 == 0);
         let queries = Vec::from_iter(asked.iter().map(|it| Query::prepare(&it.spectrum)));
         let searches = usual_searches(PrecursorTolerance::Ppm(20.0));
-        assert!(assert_exact(&vec![held; 4], &queries, &searches) > queries.len(), "{name}");
+        assert!(assert_exact(&vec![held; 6], &queries, &searches) > queries.len(), "{name}");
     }
 }
 
