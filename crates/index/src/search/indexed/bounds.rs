@@ -210,18 +210,14 @@ impl Sums {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front::<4>());
-        let mut factors = [0; DENSE_IONS];
-        for (factor, &ion) in factors.iter_mut().zip(ions) {
-            *factor = both_halves(plan.dense_tags()[ion as usize % DENSE_IONS].factor);
+        let mut terms = [(0, 0); DENSE_IONS];
+        for (term, &ion) in terms.iter_mut().zip(ions) {
+            *term = row_term(range, plan, ion as usize % DENSE_IONS);
         }
-        for (rows, tile) in range.sheet.dense_rows()[range.tiles()].iter().zip(range.tiles()) {
+        for tile in range.tiles() {
             queue.ask();
-            let dense = add_rows(
-                vectors,
-                rows,
-                ions.iter().map(|&ion| ion as usize).zip(factors.iter().copied()),
-                ions.len(),
-            );
+            let (rows, terms) = (&range.sheet.dense_rows()[tile..], &terms[..ions.len()]);
+            let dense = add_rows(vectors, rows, terms.iter().copied(), ions.len());
             for (part, dense) in dense.into_iter().enumerate() {
                 let mut posted = [vectors.splat(0); 2];
                 for (half, posted) in posted.iter_mut().enumerate() {
@@ -250,8 +246,8 @@ impl Rest {
         tile: usize,
         ions: u64,
     ) {
-        let terms = ones(ions).map(|ion| (ion, both_halves(plan.dense_tags()[ion].factor)));
-        let rows = &range.sheet.dense_rows()[tile];
+        let terms = ones(ions).map(|ion| row_term(range, plan, ion));
+        let rows = &range.sheet.dense_rows()[tile..];
         let [high, low] = add_rows(vectors, rows, terms, ions.count_ones() as usize);
         let [first, second]: [Words; TILE_VECTORS] = bytemuck::cast(self.shared);
         let sums = [high.add_halves(vectors.load(&first)), low.add_halves(vectors.load(&second))];
@@ -259,18 +255,24 @@ impl Rest {
     }
 }
 
-/// Each of the `count` terms is an ion, and its factor in both halves.
+/// Where an ion's row starts, and its factor in both halves.
+#[inline(always)]
+fn row_term(range: &SheetRange<'_>, plan: &Plan, ion: usize) -> (u32, u32) {
+    ((ion * range.sheet.entry().row_lines()) as u32, both_halves(plan.dense_tags()[ion].factor))
+}
+
+/// Adds `count` terms up, for the tile with which `rows` begin.
 #[inline(always)]
 fn add_rows<V: Vectors>(
     vectors: V,
-    rows: &[DenseRow; DENSE_IONS],
-    terms: impl Iterator<Item = (usize, u32)>,
+    rows: &[DenseRow],
+    terms: impl Iterator<Item = (u32, u32)>,
     count: usize,
 ) -> [Vector<V>; TILE_VECTORS] {
     // They start with all that rounding down can lose.
     let [mut high, mut low] = [vectors.splat(both_halves(count as u16 + ROW_UNITS - 1)); 2];
-    for (ion, factor) in terms {
-        let row = vectors.load(bytemuck::must_cast_ref(&rows[ion % DENSE_IONS]));
+    for (start, factor) in terms {
+        let row = vectors.load(bytemuck::must_cast_ref(&rows[start as usize]));
         high = high.add_halves(row.scale_halves(factor));
         low = low.add_halves(row.raise_halves().scale_halves(factor));
     }
