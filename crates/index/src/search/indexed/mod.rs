@@ -54,8 +54,8 @@ use super::ranking::Ranking;
 use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// With fewer, pages are touched in smaller batches. With more, the lines that they have asked for
-/// crowd each other out of the cache.
-const MAX_UNDER_WAY: usize = 8;
+/// crowd each other out of the cache, which two threads of a busy machine share.
+const MAX_UNDER_WAY: usize = 5;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;
 
