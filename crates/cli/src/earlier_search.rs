@@ -9,8 +9,6 @@ use anyhow::{Context, bail, ensure};
 use api::{Coverage, SearchRequest};
 use client::{Credentials, Gateways};
 
-use crate::output::warn;
-
 pub struct EarlierSearch(client::EarlierSearch);
 
 impl Deref for EarlierSearch {
@@ -39,7 +37,7 @@ impl EarlierSearch {
         credentials: &Credentials,
     ) -> anyhow::Result<()> {
         let warning = ask(credentials, async |it| self.0.drop_outdated_counts(request, &it).await)?;
-        warning.into_iter().for_each(warn);
+        warning.iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(())
     }
 
@@ -67,7 +65,7 @@ impl EarlierSearch {
         for cause in
             causes.unwrap_or_else(|error| vec![format!("no gateway could be asked: {error}")])
         {
-            warn(format!("the hits may differ from the earlier search's, because {cause}"));
+            eprintln!("warning: the hits may differ from the earlier search's, because {cause}");
         }
     }
 }
