@@ -41,6 +41,7 @@ pub use lab::access::{
 };
 pub use lab::leaf_link::{FrameActions, LeafLink, LogEntry};
 pub use lab::searchable::{Lease, SearchableState};
+pub use lab::thread_count::ThreadCount;
 pub use lab::turns::Turns;
 pub use leaf::inbound_limit::{InboundLimit, UplinkRation};
 pub use leaf::outlines::PairCounts;

@@ -8,15 +8,12 @@ use std::time::{Duration, Instant};
 
 use index::Searcher;
 use parking_lot::{Condvar, Mutex};
-use search::{Reason, Turns};
+use search::{Reason, ThreadCount, Turns};
 
 use super::search_job::SearchJob;
 use super::turns::send_to_the_back;
 use crate::niceness;
 
-/// An ordinary job has one thread, which is cheapest, and twice as many each time that it has
-/// waited this long.
-const DOUBLE_THREADS_AFTER: Duration = Duration::from_millis(30);
 /// A job that would wait longer could not be answered in time.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MAX_QUEUED_JOBS: usize = 1024;
@@ -50,8 +47,9 @@ pub struct WorkerPool {
 
 struct Queue {
     jobs: VecDeque<QueuedJob>,
-    /// Only ordinary jobs are charged to it.
+    /// Only ordinary jobs are charged to these two.
     turns: Turns,
+    thread_count: ThreadCount,
     threads: usize,
     /// The threads that are not waiting for work.
     awake: usize,
@@ -62,8 +60,13 @@ struct Queue {
 
 impl Queue {
     fn new(max_threads: usize) -> Queue {
-        let (jobs, threads, awake, cores, running) = Default::default();
-        Queue { jobs, turns: Turns::new(max_threads), threads, awake, cores, running }
+        let (jobs, thread_count, threads, awake, cores, running) = Default::default();
+        Queue { jobs, turns: Turns::new(max_threads), thread_count, threads, awake, cores, running }
+    }
+
+    /// Those that no thread has taken.
+    fn parts(&self) -> usize {
+        self.jobs.iter().map(|job| job.search_job.parts_from(job.next)).sum()
     }
 
     /// How long the oldest job has waited.
@@ -172,8 +175,8 @@ impl WorkerPool {
     fn call_one_more(self: &Arc<Self>, queue: &mut Queue) {
         let Some(next) = self.next_job(queue) else { return };
         let age = queue.jobs[next].search_job.age();
-        let doublings = age.div_duration_f64(DOUBLE_THREADS_AFTER).floor();
-        let is_needed = self.cost == SearchCost::Costly || (queue.awake as f64) < doublings.exp2();
+        let is_needed = self.cost == SearchCost::Costly
+            || queue.awake < queue.thread_count.wanted(age, queue.parts());
         if !is_needed || queue.awake >= queue.cores() + self.spare_threads() {
             return;
         }
@@ -201,8 +204,13 @@ impl WorkerPool {
         }
         let mut searcher = Searcher::default();
         while let Some((search_job, part)) = self.next_part() {
+            let (began, cpu_before) = (Instant::now(), niceness::thread_cpu_time());
             (self.search_part)(&mut searcher, &search_job, part);
-            let running = &mut self.queue.lock().running;
+            let (used, took) = (niceness::thread_cpu_time() - cpu_before, began.elapsed());
+            let Queue { running, thread_count, .. } = &mut *self.queue.lock();
+            if self.cost == SearchCost::Ordinary {
+                thread_count.note_part(used, took);
+            }
             if let Some(place) = running.iter().position(|job| Arc::ptr_eq(job, &search_job)) {
                 running.swap_remove(place);
             }
@@ -214,6 +222,7 @@ impl WorkerPool {
         let (place, mut job) = loop {
             queue.jobs.retain(|job| !job.search_job.is_cancelled());
             if queue.awake <= queue.cores() + self.spare_threads()
+                && queue.awake <= queue.thread_count.most(queue.parts())
                 && let Some(place) = self.next_job(&mut queue)
                 && let Some(job) = queue.jobs.remove(place)
             {

@@ -5,4 +5,5 @@ mod contexts;
 mod held;
 pub(crate) mod leaf_link;
 pub(crate) mod searchable;
+pub(crate) mod thread_count;
 pub(crate) mod turns;

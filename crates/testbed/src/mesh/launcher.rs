@@ -145,10 +145,11 @@ impl Mesh {
         let labs = self.file.nodes.iter().filter(|node| node.lab.is_some()).count();
         let node = self.local.file.nodes.iter_mut().find(|node| node.name == name);
         let node = node.unwrap_or_else(|| panic!("there is no node {name} here"));
-        let cores = self.cores.count();
-        let niceness = if node.lab.is_some() { process::lab_niceness(labs, cores) } else { 0 };
+        let (cores, has_hosts) = (self.cores.count(), !self.local.plan.options.hosts.is_empty());
+        let niceness =
+            node.lab.as_ref().map_or(0, |_| process::lab_niceness(labs, cores, has_hosts));
         // Random addresses are a defence, which a node keeps if other machines can reach it.
-        let shares_addresses = self.is_crowded && self.local.plan.options.hosts.is_empty();
+        let shares_addresses = self.is_crowded && !has_hosts;
         let child = process::spawn(&node.argv, &log, niceness, &self.cores, shares_addresses)
             .map_err(LaunchError::at(node.argv[0].as_ref()))?;
         node.pid = child.id();

@@ -38,12 +38,17 @@ pub fn follow_launcher() {
 /// They give way to every other program on the machine too, so they do it no further than they must:
 /// until those of one core together weigh as much as one process. And with still less weight each,
 /// Linux would queue a hundred labs on one core while the next is idle.
-pub(super) fn lab_niceness(labs: usize, cores: usize) -> i32 {
+///
+/// A machine that `is_one_of_many` is taken to run nothing else, so even a few labs give way there. A
+/// large one has many threads and its leaf only one, which would starve just when cores are short.
+pub(super) fn lab_niceness(labs: usize, cores: usize, is_one_of_many: bool) -> i32 {
     const FEW_LABS: usize = 24;
+    const BESIDE_A_LEAF: i32 = 5;
     const MOST: i32 = 12;
     const WEIGHT_PER_STEP: f64 = 1.25;
     let steps = (labs as f64 / cores as f64).log(WEIGHT_PER_STEP).ceil();
-    if labs <= FEW_LABS { 0 } else { (steps as i32).clamp(0, MOST) }
+    let least = if is_one_of_many { BESIDE_A_LEAF } else { 0 };
+    if labs <= FEW_LABS { least } else { (steps as i32).clamp(least, MOST) }
 }
 
 pub(super) fn spawn(
@@ -119,8 +124,13 @@ mod tests {
 
     #[test]
     fn labs_give_way_only_as_far_as_they_outnumber_the_cores() {
-        let niceness = [25, 50, 200, 2000, 20_000].map(|labs| lab_niceness(labs, 32));
+        let niceness = [25, 50, 200, 2000, 20_000].map(|labs| lab_niceness(labs, 32, false));
         assert_eq!(niceness, [0, 2, 9, 12, 12]);
-        assert_eq!(lab_niceness(10, 2), 0);
+        assert_eq!(lab_niceness(10, 2, false), 0);
+    }
+
+    #[test]
+    fn on_one_machine_of_many_even_a_few_labs_give_way_to_their_leaf() {
+        assert_eq!([8, 50, 200].map(|labs| lab_niceness(labs, 32, true)), [5, 5, 9]);
     }
 }

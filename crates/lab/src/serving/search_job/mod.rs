@@ -197,6 +197,10 @@ impl SearchJob {
         first..self.entry_count.min(first + self.part_entries())
     }
 
+    pub fn parts_from(&self, first: usize) -> usize {
+        (self.entry_count - first).div_ceil(self.part_entries())
+    }
+
     fn part_entries(&self) -> usize {
         (PART_ENTRIES / relative_cost(self.options())).ceil() as usize
     }
