@@ -136,6 +136,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
 | [real-network.md](real-network.md) | Why a mesh on really delayed packets did far worse than on the simulator, and why nodes restart BBR |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
+| [starved-machines.md](starved-machines.md) | Labs that share a starved machine catch up together, and the full size is predicted in virtual time |
 | [where-the-time-goes.md](where-the-time-goes.md) | The phases of a search and the machines' time, measured on real machines |
 | [reading-requests.md](reading-requests.md) | JSON at the gateway |
 

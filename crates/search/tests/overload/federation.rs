@@ -108,7 +108,7 @@ impl Federation {
                 mesh.connect(leaves[region * (in_use + 1) + place], node, round_trip, cost);
             }
             view.add_bins(id, &lab::outline().bins);
-            view.set_member(member(id));
+            view.set_member(lab::member(id));
             labs.push(node);
         }
         // The layout is the same for every seed, and so is the peak.
@@ -223,19 +223,5 @@ impl Federation {
             let wait: Duration = Instant::duration_since(&answered, sample.sent);
             sample.answer = Some((wait, answer.missing.into_keys().collect()));
         }
-    }
-}
-
-fn member(id: LabId) -> Member {
-    let (contact, retired) = Default::default();
-    let name = format!("lab-{:04}", id.0).into();
-    Member {
-        id,
-        name,
-        contact,
-        deposits: 1,
-        retired,
-        history: Default::default(),
-        is_confirmed: true,
     }
 }

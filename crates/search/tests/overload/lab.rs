@@ -58,6 +58,20 @@ pub fn greeting(lab: LabId, cost: u8) -> Vec<Up> {
     vec![outline, Up::Routes { version: 0, routes: vec![Route::new(lab, cost)] }]
 }
 
+pub fn member(id: LabId) -> Member {
+    let (contact, retired) = Default::default();
+    let name = format!("lab-{:04}", id.0).into();
+    Member {
+        id,
+        name,
+        contact,
+        deposits: 1,
+        retired,
+        history: Default::default(),
+        is_confirmed: true,
+    }
+}
+
 impl Lab {
     pub fn new(cost: LabCost) -> Lab {
         let policy = Policy::for_everyone(Permission::Trusted);
