@@ -71,11 +71,3 @@ pub use protocol::sightings::Sighting;
 pub use protocol::{notice_frame, pieces, wire};
 pub use relay::HEARTBEAT;
 pub use tuning::Tuning;
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -139,7 +139,6 @@ impl Tier for Leaf {
         });
 
         let is_long = budget >= LONG_BUDGET;
-        let is_too_late = !is_long && self.shedder.is_too_late(budget.saturating_sub(ms(40)));
         let mut shed = Vec::new();
         for (place, id) in plan {
             let target = fanout.slots[place].target;
@@ -176,7 +175,6 @@ impl Tier for Leaf {
             let tick = own_tick.unwrap_or(shared_tick);
             let (due, lab) = (tick + round_trip, &mut child.link.shedder);
             let is_sent = offer.is_none_or(|offer| match is_long {
-                _ if is_too_late => false,
                 true => self.shedder.lets_through(lab, offer, now),
                 false => self.shedder.admit(lab, offer, due, now),
             });

@@ -53,7 +53,7 @@ impl Ticks {
             true => usual_wait * 3 / 2,
             false => usual_wait / 3,
         }
-        .min(LONGEST_STRETCH).mul_f64(crate::knob!("STRETCH", 1.0));
+        .min(LONGEST_STRETCH);
         self.usual_trip = usual_trip;
     }
 

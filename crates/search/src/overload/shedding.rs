@@ -100,7 +100,6 @@ pub(crate) struct LeafShedder {
     /// How many labs were active when the cut began.
     labs_behind_cut: usize,
     usual_wait: Duration,
-    coming_wait: Duration,
     /// That of the latest request, if it was long. Delays are then shares of it.
     long_budget: Option<Duration>,
     controller: Controller,
@@ -129,7 +128,6 @@ impl Default for LeafShedder {
             slow_labs: 0,
             labs_behind_cut: 0,
             usual_wait: Duration::ZERO,
-            coming_wait: Duration::ZERO,
             long_budget: None,
             controller: Controller::new(LEAF_GAINS),
         }
@@ -164,10 +162,6 @@ impl LeafShedder {
         !lab.turns_away(offer, now)
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now)
-    }
-
-    pub fn is_too_late(&self, left: Duration) -> bool {
-        left < self.coming_wait
     }
 
     /// The share of a request's time for which to wait for `lab`, if it is slow. Among many slow labs
@@ -209,17 +203,14 @@ impl LeafShedder {
         let kept = USUAL_WAIT_KEPT.powf(USUAL_BUDGET.div_duration_f64(budget));
         self.usual_wait = budget.mul_f64(shared).max(self.usual_wait.mul_f64(kept));
 
-        let (_, owed_median, owed) = common_delay(&labs, |lab| lab.replied(now).map(|_| lab.pending.front().map_or(0.0, |it| it.delay(now))), now);
-        let coming = [shared, median, owed, owed_median][crate::knob!("STAT", 0.0) as usize];
-        self.coming_wait = if count > 1 && median > 0.15 { budget.mul_f64(coming * crate::knob!("FATE", 0.0)) } else { Duration::ZERO };
         let lowest = self.recent.lowest();
-        self.controller.steer(shared, crate::knob!("LEAF", LEAF_AIM), lowest, now);
+        self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
             let is_far_behind = lab.whole_delay(now) > Some(SPREAD * whole_median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             let own = (lab.delay(now) - not_its_own).max(0.0);
-            lab.controller.steer_strictly(own, own.min(shared - not_its_own), crate::knob!("LAB", LAB_AIM), lowest, now);
+            lab.controller.steer_strictly(own, own.min(shared - not_its_own), LAB_AIM, lowest, now);
         }
         Backlog::new(reported, count, lowest)
     }
@@ -317,7 +308,7 @@ impl LabShedder {
 
     /// Whether the request could not be answered in time, behind those that have been sent.
     fn turns_away(&self, offer: Offer, now: Instant) -> bool {
-        self.pending.front().is_some_and(|sent| offer.delay(sent.due, now) > crate::knob!("HOPE", HOPELESS_DELAY))
+        self.pending.front().is_some_and(|sent| offer.delay(sent.due, now) > HOPELESS_DELAY)
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
