@@ -113,6 +113,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |
 | [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
+| [compact-replies.md](compact-replies.md) | Replies between aggregators as a stream of bits |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [cold-frames.md](cold-frames.md) | What a frame costs among 2,000 labs: records opened in place, and ticks of each lab's own |
 | [fewer-frames.md](fewer-frames.md) | Longer ticks for waves, naps and fewer heartbeats: none carries more batches |

@@ -55,7 +55,8 @@ fn check_readable(commands: Vec<Command>) {
                 wire::decode_down(&wire::encode_down(&messages).concat().into()).unwrap();
             }
             Command::SendUp(_, messages) => {
-                assert!(wire::decode_up(&wire::encode_up(&messages)).all(|up| up.is_ok()));
+                let frame = wire::encode_from_aggregator(&messages, 17);
+                assert!(wire::decode_up(&frame).all(|up| up.is_ok()));
             }
             _ => {}
         }
@@ -246,5 +247,7 @@ pub fn up_seeds() -> Vec<Vec<u8>> {
         vec![Up::Reply(bounded), Up::Heartbeat],
         vec![outline(index_files::query()), routes()],
     ];
-    frames.iter().map(|frame| wire::encode_up(frame).to_vec()).collect()
+    let in_both =
+        |frame: &Vec<Up>| [16, 17].map(|it| wire::encode_from_aggregator(frame, it).to_vec());
+    frames.iter().flat_map(in_both).collect()
 }

@@ -312,7 +312,7 @@ impl<M: Machine> State<M> {
             }
             Command::SendUp(parent, messages) => {
                 if let Some(sender) = self.parents.get_mut(&parent) {
-                    sender.send(vec![wire::encode_up(&messages)]);
+                    sender.send(vec![wire::encode_from_aggregator(&messages, sender.version())]);
                 }
             }
             Command::Disconnect(child) => {

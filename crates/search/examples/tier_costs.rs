@@ -231,9 +231,11 @@ impl Mesh {
                     let link = node.links_down[&child];
                     (link, false, self.links[link].encoder.encode(&messages))
                 }
-                Command::SendUp(parent, messages) => {
-                    (node.links_up[&parent], true, vec![wire::encode_up(&messages)])
-                }
+                Command::SendUp(parent, messages) => (
+                    node.links_up[&parent],
+                    true,
+                    vec![wire::encode_from_aggregator(&messages, 17)],
+                ),
                 Command::Disconnect(_) => panic!("a stand-in broke the protocol"),
             });
         }

@@ -4,6 +4,7 @@
 //! `docs/reference/api.md` is the specification, and [`round`] its one rounding rule.
 
 pub mod bins;
+pub mod bits;
 mod deposit_entry;
 mod history;
 mod hit;

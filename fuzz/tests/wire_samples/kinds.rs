@@ -37,6 +37,7 @@ pub fn all() -> Vec<Kind> {
         plain::<PeerResponse>("replica-reply"),
         plain::<lab::fuzzing::Message>("lab-peer"),
         Kind { name: "up", make: frames_up, read: read_up },
+        Kind { name: "up-from-aggregator", make: compact_frames_up, read: read_compact_up },
         Kind { name: "down", make: frames_down, read: read_down },
         Kind { name: "other-frame", make: other_frames, read: read_other },
     ]
@@ -104,7 +105,29 @@ fn frames_up() -> Vec<Vec<u8>> {
     all.into_iter().map(|up| wire::encode_up(&[up]).to_vec()).collect()
 }
 
+fn compact_frames_up() -> Vec<Vec<u8>> {
+    let mut hits = hits();
+    let modified = "[Acetyl]-AC[Carbamidomethyl]M[Oxidation]K[TMT6plex]K[TMTpro]S[Phospho]K[Acetyl]\
+                    N[Deamidated]K[iTRAQ4plex]K[+42.5][TMT6plex]-[TMTpro]-[Gln->pyro-Glu]-[iTRAQ4plex]-";
+    let first = Hit::from(hits.iter().next().unwrap().1);
+    let odd = Hit { peptide: modified.into(), precursor_mz: 500.250_001, lab: 900, ..first };
+    hits.push(1, (&odd).into());
+    let outcomes = vec![(3, Outcome::Covered), (40, Outcome::Late)].into();
+    let reply = Up::Reply(Reply { id: 9, outcomes, hits, unvouched: vec![3], ..Reply::default() });
+    vec![wire::encode_from_aggregator(&[reply], 17).to_vec()]
+}
+
+fn read_compact_up(frame: &[u8]) -> Option<Reading> {
+    let (meaning, messages) = describe_up(frame)?;
+    Some((meaning, wire::encode_from_aggregator(&messages, 17).to_vec()))
+}
+
 fn read_up(frame: &[u8]) -> Option<Reading> {
+    let (meaning, messages) = describe_up(frame)?;
+    Some((meaning, wire::encode_up(&messages).to_vec()))
+}
+
+fn describe_up(frame: &[u8]) -> Option<(Value, Vec<Up>)> {
     let messages = wire::decode_up(frame).collect::<Result<Vec<_>, _>>().ok()?;
     let describe = |message: &Up| match message {
         Up::Reply(Reply { hits, named, unvouched, .. }) => {
@@ -115,7 +138,7 @@ fn read_up(frame: &[u8]) -> Option<Reading> {
         }
         _ => json!(message),
     };
-    Some((messages.iter().map(describe).collect(), wire::encode_up(&messages).to_vec()))
+    Some((messages.iter().map(describe).collect(), messages))
 }
 
 fn request(params: BatchParams, target: Target) -> Down {

@@ -2,9 +2,9 @@
 
 use std::io;
 
+use spectra::bits::{BitReader, BitWriter};
 use spectra::{DepositEntry, Entry, Spectrum, Trace, TracedEntry};
 
-use super::bits::{BitReader, BitWriter};
 use super::column;
 use crate::format::{MAX_PEAKS, WITH_TRACES};
 

@@ -6,7 +6,7 @@
 
 use std::iter::once;
 
-use super::bits::{BitReader, BitWriter, bit_length};
+use spectra::bits::{BitReader, BitWriter, bit_length};
 
 /// Each of these is exact, so dividing an exact integer by one rounds just as parsing does.
 const POWERS_OF_TEN: [f64; 13] =

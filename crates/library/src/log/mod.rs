@@ -4,7 +4,6 @@
 //! whole or absent; and a file that was once reported durable is removed only if withdrawn. The log knows no
 //! deposit numbers. They are the directory's, so an old disk cannot hand one out again.
 
-mod bits;
 pub(crate) mod block;
 mod column;
 pub(crate) mod file;

@@ -3,6 +3,7 @@
 //! Most hits are beaten on the way, and decoding each at every tier once took a third of all the
 //! mesh's time. So tiers read them in place, and copy only the winners.
 
+mod compact;
 mod mixed;
 
 use std::fmt;

@@ -3,6 +3,7 @@
 pub(crate) mod bars;
 pub(crate) mod by_context;
 pub(crate) mod catch_up_hint;
+mod compact_reply;
 pub(crate) mod count;
 mod down_frames;
 pub(crate) mod era;

@@ -1,7 +1,9 @@
 //! Messages as bytes. A frame upward is a byte for its kind and any number of messages, end to end.
 
 use bytes::Bytes;
+use spectra::bits::BitWriter;
 
+use super::compact_reply;
 use super::count::form_bytes;
 pub use super::down_frames::{DownDecoder, DownEncoder};
 pub use super::framing::WireError;
@@ -55,10 +57,27 @@ pub fn into_frames(mut messages: Vec<Up>) -> impl Iterator<Item = Vec<Up>> {
     })
 }
 
+/// As a lab writes them.
 pub fn encode_up(messages: &[Up]) -> Bytes {
+    messages.iter().fold(new_frame(messages), append_up).into()
+}
+
+/// For a link of this `version`.
+pub fn encode_from_aggregator(messages: &[Up], version: u16) -> Bytes {
+    let mut bits = BitWriter::default();
+    let append = |frame, message: &Up| match message {
+        Up::Reply(reply) if version >= compact_reply::FROM_VERSION => {
+            compact_reply::append_to(frame, reply, &mut bits)
+        }
+        _ => append_up(frame, message),
+    };
+    messages.iter().fold(new_frame(messages), append).into()
+}
+
+fn new_frame(messages: &[Up]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(1 + messages.iter().map(rough_size).sum::<usize>());
     frame.push(MESSAGES);
-    messages.iter().fold(frame, append_up).into()
+    frame
 }
 
 fn has_words(reply: &Reply) -> bool {
@@ -106,15 +125,20 @@ fn take_up(input: &mut Metered) -> postcard::Result<Up> {
 /// One message at a time, since a frame of tiny ones would take far more memory decoded. An
 /// outline, which is a few bytes to send and much work to take in, can only be a frame's first.
 pub fn decode_up(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
-    decode_within(frame, usize::MAX)
+    decode_within(frame, usize::MAX, Some(MAX_FRAME_BYTES))
 }
 
 /// Like [`decode_up`], but gives up before a lab's lists have taken much memory.
 pub fn decode_from_lab(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
-    decode_within(frame, MAX_LAB_FIELD_BYTES)
+    decode_within(frame, MAX_LAB_FIELD_BYTES, None)
 }
 
-fn decode_within(frame: &[u8], field_bytes: usize) -> impl Iterator<Item = Result<Up, WireError>> {
+/// Without `room` to unpack them, compact replies are malformed.
+fn decode_within(
+    frame: &[u8],
+    field_bytes: usize,
+    mut room: Option<usize>,
+) -> impl Iterator<Item = Result<Up, WireError>> {
     let mut unread = Some(body(frame).map(|rest| Metered { rest, field_bytes_left: field_bytes }));
     (0..).map_while(move |place| {
         let mut input = match unread.take()? {
@@ -126,6 +150,9 @@ fn decode_within(frame: &[u8], field_bytes: usize) -> impl Iterator<Item = Resul
         let message = match (place, input.rest) {
             // It takes about as much in memory as in the frame.
             (0, [OUTLINE_TAG, ..]) => input.take_unmetered(),
+            (_, [compact_reply::TAG, ..]) if let Some(room) = &mut room => {
+                compact_reply::take(&mut input, room).map(Up::Reply)
+            }
             _ => take_up(&mut input),
         };
         let is_spent = input.field_bytes_left == 0;

@@ -5,6 +5,7 @@ mod cancel;
 mod changing_pins;
 mod choice_of_path;
 mod clock_slips;
+mod compact_replies;
 mod costly_requests;
 mod cut_off_gateway;
 mod decisions;

@@ -391,7 +391,10 @@ impl Mesh {
                     let parts = self.links[link].encoder.encode(&messages);
                     self.send(link, false, parts.concat().into())
                 }
-                Command::SendUp(_, messages) => self.send(link, true, wire::encode_up(&messages)),
+                Command::SendUp(_, messages) => {
+                    let version = 16 + link as u16 % 2;
+                    self.send(link, true, wire::encode_from_aggregator(&messages, version))
+                }
                 Command::Disconnect(_) => self.close(link),
             }
         }

@@ -1,4 +1,5 @@
-//! Streams of bits, lowest first, and a code for integers of a roughly known size.
+//! Streams of bits, lowest first, and a code for integers of a roughly known size. Logs and the wire
+//! have them, so the codes never change.
 
 /// The most bits that fit a word beside an unfinished byte.
 const MAX_STEP: u32 = 56;
@@ -30,6 +31,7 @@ impl Cursor {
         (self.word, self.used) = (word >> (used & !7), used % 8);
     }
 
+    #[cold]
     fn put(mut self, buffer: &mut [u8], value: u64, width: u32) -> Cursor {
         self.put_short(buffer, value & low_bits(32), width.min(32));
         self.put_short(buffer, value >> 32, width.saturating_sub(32));
@@ -38,21 +40,27 @@ impl Cursor {
 }
 
 impl BitWriter {
+    #[inline]
     fn make_room(&mut self, codes: usize) {
         let needed = self.cursor.whole_bytes + (codes + 1) * MAX_CODE_BYTES;
         if self.buffer.len() < needed {
-            self.buffer.resize(needed, 0);
+            self.buffer.resize(2 * needed, 0);
         }
     }
 
     /// Appends the low `width` bits of `value`, whose other bits are zero.
+    #[inline(always)]
     pub fn put(&mut self, value: u64, width: u32) {
         self.make_room(1);
-        self.cursor = self.cursor.put(&mut self.buffer, value, width);
+        match width <= MAX_STEP {
+            true => self.cursor.put_short(&mut self.buffer, value, width),
+            false => self.cursor = self.cursor.put(&mut self.buffer, value, width),
+        }
     }
 
     /// Appends each value in `scale + 1` bits if it is below `2^scale`. Each doubling beyond that
     /// costs at most two more, so a base peak among noise does not widen its neighbours.
+    #[inline(always)]
     pub fn put_scaled(&mut self, values: &[u64], scale: u32) {
         self.make_room(values.len());
         let (mut cursor, buffer) = (self.cursor, &mut self.buffer[..]);
@@ -80,6 +88,11 @@ impl BitWriter {
         self.cursor.whole_bytes
     }
 
+    /// With the unfinished one.
+    pub fn byte_count(&self) -> usize {
+        self.cursor.whole_bytes + usize::from(self.cursor.used > 0)
+    }
+
     /// Moves everything written to `output`, padded to a whole byte.
     pub fn drain_into(&mut self, output: &mut Vec<u8>) {
         let Cursor { whole_bytes, word, used } = std::mem::take(&mut self.cursor);
@@ -99,6 +112,7 @@ impl<'a> BitReader<'a> {
         BitReader { bytes, position: 0 }
     }
 
+    #[inline]
     pub fn remaining(&self) -> usize {
         self.bytes.len() * 8 - self.position
     }
@@ -120,8 +134,20 @@ impl<'a> BitReader<'a> {
         (width as usize <= self.remaining()).then(|| self.position += width as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, width: u32) -> Option<u64> {
+        match self.bytes[self.position / 8..].first_chunk() {
+            Some(&bytes) if width <= MAX_STEP => {
+                let word = u64::from_le_bytes(bytes) >> (self.position % 8);
+                self.position += width as usize;
+                Some(word & ((1 << width) - 1))
+            }
+            _ => self.take_any(width),
+        }
+    }
+
+    #[cold]
+    fn take_any(&mut self, width: u32) -> Option<u64> {
         let value = self.peek() as u64 & low_bits(width);
         self.skip(width).map(|()| value)
     }
