@@ -28,6 +28,8 @@ const LARGE_WAVE: usize = 8;
 /// A wave saves some dozens of hits for each spectrum. With more labs than this for each, that is
 /// less than it costs to sort the labs.
 const MOST_LABS_PER_SPECTRUM: usize = 64;
+/// Each lab of a wave costs a frame. Beyond so many, it takes one more spectrum to be worth that.
+const LABS_FOR_ANY_BATCH: usize = 32;
 /// Slower waves mean busy labs, which need their thresholds most.
 const LONGEST_USUAL: Duration = ms(200);
 /// The other labs stand in the same queues, and need the rest of the time.
@@ -67,7 +69,8 @@ impl FirstWave {
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
         let is_needless = is_hurried && labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM;
-        let size = if is_needless { 0 } else { size.min(tuning.first_wave) };
+        let most = tuning.first_wave.min(batch.packed.len().max(LABS_FOR_ANY_BATCH));
+        let size = if is_needless { 0 } else { size.min(most) };
         let (done, due) = batch
             .targets
             .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));
