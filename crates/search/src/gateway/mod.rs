@@ -15,9 +15,3 @@ mod standings;
 mod thresholds;
 pub(crate) mod view;
 mod wave;
-
-/// For the comparison only. `SM_SHARED` gives all researchers one model, which breaks K38's promise
-/// and bounds what a common model could gain. `SM_BOLD` is the margin of the bold home wave.
-fn experiment(name: &str) -> Option<f32> {
-    std::env::var(name).ok()?.parse().ok()
-}

@@ -71,8 +71,6 @@ impl FirstWave {
         let is_needless = is_hurried && labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM;
         let most = tuning.first_wave.min(batch.packed.len().max(LABS_FOR_ANY_BATCH));
         let size = if is_needless { 0 } else { size.min(most) };
-        let is_bold = super::experiment("SM_BOLD").is_some() && !batch.guesses.is_empty();
-        let size = if is_bold { labs } else { size };
         let (done, due) = batch
             .targets
             .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));
