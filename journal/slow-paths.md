@@ -29,3 +29,31 @@ These hedges have a budget of their own. By our reckoning, the hiccups of `chaos
 The hedges shifted the simulation's losses, and so showed another fault. One lost packet, 8 s after a leaf had got its work back, had it avoided for 80 s. Only the first 5 s of a trial are now that strict.
 
 A gateway also asks the twin of a regional that sheds, if the twin offers a cheaper way. And `invalid` gets a second try.
+
+## On real processes
+
+Each cell is one run of `chaos --seconds 120`, on an Intel Xeon whose other cores were busy. Three runs shared ten cores, or five in the last row.
+
+| Good batches, with seed | 1799554796 | 70211 | 70212 | 70213 | 70214 | 70215 | 9311 |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 87.3% | 98.8% | 99.1% | 98.1% | 97.9% | 98.9% | |
+| Before the hedges | 91.1% | 99.0% | 98.7% | 97.9% | 99.2% | 98.8% | |
+| With them | 89.6% | | | 98.9% | | | 91.4% |
+
+Before the hedges, `invalid` cost 7 to 12 batches in every run, and with them 0 to 5. **The goal of 98% is missed on the first seed, and we have shown no gain in the whole.** Six more runs on saturated cores had 25 to 69%, and no wrong answer.
+
+On that seed one gateway sleeps through a restore, in which a lab loses deposits and its curator accepts the loss. It wakes in an outage of 14 s, so it cannot hear of that, and rightly calls the lab `behind`.
+That costs 123 to 144 batches, or 5%. Only a proof of the acceptance that travels without the directory would help. Seed 9311 loses most while both ways to a lab are faulty, and to the quotas that those seconds begin ([F1040](bugs/F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md)).
+
+| Case of `scripts/overload` | Mesh | Outcome |
+|---|---|---|
+| `pauses`, before the hedges | 45 labs of 100,000 and three of 12 million, with `--mass-slice 0.05`, at 200 batches a second on 8 cores, 69 to 74% busy | 99.94 and 99.96% good in 24 s, and no refusal |
+| `kills` | 16 labs of 20,000, at 128 batches a second on 4 cores, 51% busy | 100% good in one run of 10 s |
+
+**Kills at 80% of the peak, twice the peak, and the cases `leaves` and `regionals` were measured only in simulation.** Our cores had no steady peak: a spectrum's CPU doubled within minutes, in every role alike.
+We first starved a tier with a niceness of 10 beside eight busy loops. The leaves then completed 3 of 20 batches a second and 35 of 160, and the regionals next to none. We think that they waited too long for each turn on the core, so those cases now only confine the tier.
+
+## More saved room for a quota
+
+A quota saves unused room for 50 ms, so it refuses batches that come close together although it has room on average. We stopped two machines of eight for 45% of the time, in simulation, and offered 0.3, 0.6 and 1.5 times the peak.
+With a large batch, half a trip or a whole trip of saved room, up to a fifth more was let in. But the good batches stayed at 0.15 to 0.24 of the peak, against 0.16 to 0.20, on two seeds. So the rule is as it was.
