@@ -101,7 +101,11 @@ impl Tier for Leaf {
 
     /// Together with others, so that a lab's state is fetched from memory once for them all.
     fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {
-        self.ticks.next(is_urgent(fanout, now), now)
+        let is_urgent = is_urgent(fanout, now);
+        if !is_urgent {
+            self.ticks.note_request(now);
+        }
+        self.ticks.next(is_urgent, now)
     }
 
     fn send(
@@ -337,7 +341,7 @@ impl Tier for Leaf {
         // that are all behind get fewer frames, and are not hedged for being as late as the rest.
         let usual_wait = self.shedder.usual_wait();
         let trips: Duration = children.by_id.values().map(Child::round_trip).sum();
-        self.ticks.adapt(usual_wait, trips / children.by_id.len().max(1) as u32);
+        self.ticks.adapt(usual_wait, trips / children.by_id.len().max(1) as u32, now);
         for child in children.by_id.values_mut() {
             child.extra_patience = 2 * usual_wait + child.link.holding.extra_patience();
             let for_its_queue = child.link.holding.excused_silence(child.last_heard);
