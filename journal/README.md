@@ -112,9 +112,10 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [metrics.md](metrics.md) | How Prometheus watches labs that have no open port, and what that costs |
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |
-| [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
+| [thresholds.md](thresholds.md) | What better thresholds could save; hurrying, bars and the size of a wave |
 | [compact-replies.md](compact-replies.md) | Replies between aggregators as a stream of bits |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
+| [quiet-labs.md](quiet-labs.md) | Pings that find lost packets and stalls before a batch does, and ticks that follow the load: a large gain, held back by one test |
 | [cold-frames.md](cold-frames.md) | What a frame costs among 2,000 labs: records opened in place, and ticks of each lab's own |
 | [fewer-frames.md](fewer-frames.md) | Longer ticks for waves, naps and fewer heartbeats: none carries more batches |
 | [tier-costs.md](tier-costs.md) | What a batch costs the tiers, pins that a link knows, and why gateways refuse beside idle cores |

@@ -15,6 +15,18 @@ From level 17 on, an aggregator writes a reply's outcomes and hits as a stream o
 
 A reply with ten hits for each of twenty spectra takes under two fifths of its bytes, which a test requires.
 
+## In a mesh
+
+2,000 labs of 20,000 took 400 batches of 10 a second on 32 cores, by turns for 4 s each. We give the two pairs that the host did not disturb.
+
+| | All bytes sent, MB/s | Leaves' CPU for a spectrum, µs | Regionals' | Gateways' |
+|---|---|---|---|---|
+| Plain | 1,282, 1,281 | 1,250, 1,222 | 284, 276 | 443, 437 |
+| Compact | 1,237, 1,234 | 1,279, 1,248 | 309, 302 | 452, 446 |
+
+That mesh has 128 labs to a leaf, and its bytes are nearly all queries on their way to labs. On one machine the saved bytes cost little, so packing shows only as a cost, of 3% at the tiers.
+It is meant for real machines, where a leaf has eight labs and every reply crosses a network. **We did not measure it there,** so the goal of 185 cores for the tiers and the networking is unproved. The goal of a third of the bytes is missed.
+
 ## Not built
 
 | Option | Why not |
