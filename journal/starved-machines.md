@@ -42,14 +42,16 @@ Eight machines at 48% busy, one at a time stopped for 45%, and gateways that ref
 
 ## On real processes
 
-`scripts/starve_one_machine.py` put eight labs of 6 to 45 million, in a slice of 0.01, and their leaves on four cores. It stopped them for 45% of every other 5 s. Variants took turns for 20 s each, while the computer's other cores were very busy. No checked answer was wrong.
+`scripts/starve_one_machine.py` put eight labs of 6 to 45 million, in a slice of 0.01, and their leaves on four cores of a virtual Xeon. It stopped them for 45% of every other 5 s. Variants took turns for 20 s each, while the computer's other cores were very busy. No checked answer was wrong.
 
 | Batches of 200 a second | Busy | As it was | Niceness 5 | Threads by work | Both |
 |---|---|---|---|---|---|
+| 100, three turns | 49 to 53% | 88.6, 90.5, 87.3% | 91.0, 82.9, 90.0% | 94.7, 88.3, 94.8% | **97.8, 91.0, 97.8%** |
 | 125 | 58 to 64% | 70.0% | 73.6% | 69.0% | 80.1% |
 | 135 | 65 to 66% | 64.7% | 70.1% | 64.4% | |
 
-These are single runs, and past the limit. Threads by work gained nothing by themselves. On real machines, [a niceness of 10 was lost in the hosts' noise](where-the-time-goes.md#eight-machines-old-and-new-by-turns).
+**The goal of 99% at half busy is missed.** Both changes together won each turn, by 9, 0.5 and 10 points. Threads by work alone won two turns of three, and the niceness alone is within the noise. The machine was starved for only half of the time, so the loss in a spell is twice as large. The last two rows are single runs past the limit.
+All variants were one build, with the rule switched by the environment. On real machines, [a niceness of 10 was lost in the hosts' noise](where-the-time-goes.md#eight-machines-old-and-new-by-turns).
 
 ## What did not help
 
