@@ -4,11 +4,11 @@
 
 Every lab searches every query, so a lab's CPU for one query decides the target. We wanted a standard query to take 0.6 of 0.4.0's time with AVX2, and a popular one 0.4, in at most 195 bytes a spectrum.
 
-**Both goals are missed.** At 808b24a0 a standard query took 0.88, and a popular one 0.61 to 0.70. [The kernel's page](../docs/design/kernel.md#figures) has today's figures.
+**Both goals are missed.** A standard query takes 0.87 to 0.90, and a popular one 0.60 to 0.70. [The kernel's page](../docs/design/kernel.md#figures) has today's figures.
 
 Unless a figure says otherwise, it is from a virtual Zen 3 with AVX2, **on all 32 cores at once**. Copies of the index took turns in one process, on the same frames of 3,200, and their hits were compared.
 The library is a [mosaic](../docs/reference/bench-lab.md#with-the-thresholds-of-a-large-mesh) of 30 labs of 20 million in 256 cells, with the seed 1. 0.4.0 gets the thresholds of 32 labs, and the new code those of 64 and their bars.
-Ratios within a run are good to about 0.02. Counts are callgrind's. The program is `race/` in the commit "Race copies of the index on a mosaic".
+Ratios within a run are good to about 0.02. Counts are callgrind's. The program is `race/` in 1ac7b0fe.
 
 ## What each step gains
 
@@ -18,16 +18,16 @@ Ratios within a run are good to about 0.02. Counts are callgrind's. The program 
 | Families, and the choice of prefetch hints, without bars | 0.96 to 1.03 | |
 | **Those, and bars** | **0.88** | **0.64 to 0.70,** and 0.61 to 0.62 alone |
 | A family's members are bounded eight at a time | 0.99 to 1.03 | 0.97 to 1.00 |
-| Each dense ion's row lies in one piece | 0.95 to 1.01 | |
-| Five queries under way, and not eight | 0.95 to 0.96 | |
-| ... and a lead of 176 lines, and not 96, on a busy Xeon | 0.97 | |
+| Five queries under way, and not eight | 0.95 to 0.97, and 1.00 to 1.05 alone | |
+
+A query that nobody holds takes 0.96 to 1.03 of 0.4.0's time, and one that labs hold 0.92 to 0.97. So nearly all the gain is that of the bars and the wider wave, on a third of the queries.
 
 **A bar** is a peptide with its best score so far. It is tested where a label is read anyway, and for a family before any record is. A query has 0.53 bars over 1.5 times its threshold.
 
 **A family's core** is a second copy of its commonest ions, with four bits a lane. Its groups keep their postings, so that the exact score and the decoder are unchanged, and a stranger's first stage is as tight as before.
 Rounding each share up added 0.07 to every bound, and nearly half of a family's groups still passed (a9747e3b). So shares are rounded to the nearest level, and one more row bounds the errors.
 
-Cores from 192 replicates on took a lab of 20 million to 195.7 bytes a spectrum, from 186.7. They now begin at 384.
+Cores from 192 replicates on took a lab of 20 million to 195.7 bytes a spectrum, from 186.7. They now begin at 384, which gives 192.0. Sorted spectra become sheets in about 1.1 to 1.2 times the processor time of 0.4.0, in runs that varied from 1.06 to 1.55.
 
 ## The roofline
 
@@ -70,7 +70,9 @@ The format's settings lie on a plateau. A *cost* here is the instructions, plus 
 | No pages touched, in frames of 800 | | 1.02 to 1.03 | |
 | No second request for postings, or for rows and records | | 0.96 to 1.07 | |
 
-- **A core's products in bytes** (the commit "Bound a family's members a block at a time, and add its core up in bytes") need fewer instructions for each line. But rounding them adds about 0.005 to a bound, and a quarter more groups then pass. A popular query cost 1.02, against 0.94 with products in 16 bits.
+- **A core's products in bytes** (0cc32b02) need fewer instructions for each line. But rounding them adds about 0.005 to a bound, and a quarter more groups then pass. A popular query cost 1.02, against 0.94 with products in 16 bits.
+- **Each dense ion's row in one piece** (38503c67) took 0.95 to 1.01 in a first race, and 1.01 to 1.03 in a second. **A lead of 176 lines** (bd926524) gained 3% on a busy Xeon, and lost 1% on the Zen 3.
+  With both, and five queries under way, a lab of a million took 1.07 to 1.10 of 0.4.0's time, and one without replicates 1.04 to 1.13. They had taken 1.02 to 1.04. We did not time the three apart there, and took all of them back for such labs.
 - **Touching only the pages that are read, listing whole vectors across the runs, and shuffling the queue** each took 0.94 to 1.03.
 
 ## Wrong guesses

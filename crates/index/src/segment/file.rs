@@ -14,7 +14,7 @@ use crate::stored::{ALL_PLACES, Place};
 use crate::{Error, Result};
 
 const MAGIC: [u8; 8] = *b"SMESHSEG";
-const VERSION: u32 = 14;
+const VERSION: u32 = 15;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]

@@ -101,7 +101,7 @@ impl SheetEntry {
             families: after(tiles * size_of::<u64>()),
             heads: after(usize::from(self.families) * size_of::<Family>()),
             dense_rows: after(groups * size_of::<GroupHeader>()),
-            directory: after(DENSE_IONS * self.row_lines() * size_of::<DenseRow>()),
+            directory: after(tiles * size_of::<[DenseRow; DENSE_IONS]>()),
             lines: after(self.directory_entries() * size_of::<u16>()),
             records: after(usize::from(self.lines) * size_of::<[u32; LINE_POSTINGS]>()),
         }
@@ -122,12 +122,6 @@ impl SheetEntry {
     #[inline(always)]
     pub fn tiles(&self) -> usize {
         usize::from(self.groups).div_ceil(TILE)
-    }
-
-    /// From one dense ion's row to the next. It is odd, so that rows do not compete for one set of a cache.
-    #[inline(always)]
-    pub fn row_lines(&self) -> usize {
-        self.tiles() | 1
     }
 
     /// A key's place between the sheet's first and last. It never falls as `key` rises.
@@ -226,10 +220,10 @@ impl<'a> Sheet<'a> {
         self.section(self.shape.sections.heads, self.entry().groups.into())
     }
 
-    /// For each dense ion, and in it each tile, a bound on every group's shares.
+    /// For each tile, and in it each dense ion, a bound on every group's shares.
     #[inline(always)]
-    pub fn dense_rows(self) -> &'a [DenseRow] {
-        self.section(self.shape.sections.dense_rows, DENSE_IONS * self.entry().row_lines())
+    pub fn dense_rows(self) -> &'a [[DenseRow; DENSE_IONS]] {
+        self.section(self.shape.sections.dense_rows, self.entry().tiles())
     }
 
     #[inline(always)]

@@ -155,11 +155,7 @@ impl SheetWriter {
         self.families.iter_mut().for_each(|family| family.core += sections.records);
         append_at(sections.families, cast_slice(&self.families));
         append_at(sections.heads, cast_slice(&self.groups.iter().map(head).collect::<Vec<_>>()));
-        for ion in 0..DENSE_IONS {
-            let row = Vec::from_iter(self.rows.iter().map(|tile| tile[ion]));
-            let start = ion * entry.row_lines() * size_of::<DenseRow>();
-            append_at(sections.dense_rows + start as u32, cast_slice(&row));
-        }
+        append_at(sections.dense_rows, cast_slice(&self.rows));
         append_at(sections.directory, cast_slice(&directory));
         self.lists.drain_into(out);
         out.resize(start + sections.records as usize, 0);

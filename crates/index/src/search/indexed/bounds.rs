@@ -210,14 +210,18 @@ impl Sums {
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (ions, mut queue) = (plan.reached_ions(), prefetch_queue.front::<4>());
-        let mut terms = [(0, 0); DENSE_IONS];
-        for (term, &ion) in terms.iter_mut().zip(ions) {
-            *term = row_term(range, plan, ion as usize % DENSE_IONS);
+        let mut factors = [0; DENSE_IONS];
+        for (factor, &ion) in factors.iter_mut().zip(ions) {
+            *factor = both_halves(plan.dense_tags()[ion as usize % DENSE_IONS].factor);
         }
-        for tile in range.tiles() {
+        for (rows, tile) in range.sheet.dense_rows()[range.tiles()].iter().zip(range.tiles()) {
             queue.ask();
-            let (rows, terms) = (&range.sheet.dense_rows()[tile..], &terms[..ions.len()]);
-            let dense = add_rows(vectors, rows, terms.iter().copied(), ions.len());
+            let dense = add_rows(
+                vectors,
+                rows,
+                ions.iter().map(|&ion| ion as usize).zip(factors.iter().copied()),
+                ions.len(),
+            );
             for (part, dense) in dense.into_iter().enumerate() {
                 let mut posted = [vectors.splat(0); 2];
                 for (half, posted) in posted.iter_mut().enumerate() {
@@ -246,8 +250,8 @@ impl Rest {
         tile: usize,
         ions: u64,
     ) {
-        let terms = ones(ions).map(|ion| row_term(range, plan, ion));
-        let rows = &range.sheet.dense_rows()[tile..];
+        let terms = ones(ions).map(|ion| (ion, both_halves(plan.dense_tags()[ion].factor)));
+        let rows = &range.sheet.dense_rows()[tile];
         let [high, low] = add_rows(vectors, rows, terms, ions.count_ones() as usize);
         let [first, second]: [Words; TILE_VECTORS] = bytemuck::cast(self.shared);
         let sums = [high.add_halves(vectors.load(&first)), low.add_halves(vectors.load(&second))];
@@ -255,24 +259,18 @@ impl Rest {
     }
 }
 
-/// Where an ion's row starts, and its factor in both halves.
-#[inline(always)]
-fn row_term(range: &SheetRange<'_>, plan: &Plan, ion: usize) -> (u32, u32) {
-    ((ion * range.sheet.entry().row_lines()) as u32, both_halves(plan.dense_tags()[ion].factor))
-}
-
-/// Adds `count` terms up, for the tile with which `rows` begin.
+/// Each of the `count` terms is an ion, and its factor in both halves.
 #[inline(always)]
 fn add_rows<V: Vectors>(
     vectors: V,
-    rows: &[DenseRow],
-    terms: impl Iterator<Item = (u32, u32)>,
+    rows: &[DenseRow; DENSE_IONS],
+    terms: impl Iterator<Item = (usize, u32)>,
     count: usize,
 ) -> [Vector<V>; TILE_VECTORS] {
     // They start with all that rounding down can lose.
     let [mut high, mut low] = [vectors.splat(both_halves(count as u16 + ROW_UNITS - 1)); 2];
-    for (start, factor) in terms {
-        let row = vectors.load(bytemuck::must_cast_ref(&rows[start as usize]));
+    for (ion, factor) in terms {
+        let row = vectors.load(bytemuck::must_cast_ref(&rows[ion % DENSE_IONS]));
         high = high.add_halves(row.scale_halves(factor));
         low = low.add_halves(row.raise_halves().scale_halves(factor));
     }

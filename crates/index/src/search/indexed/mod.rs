@@ -54,8 +54,12 @@ use super::ranking::Ranking;
 use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// With fewer, pages are touched in smaller batches. With more, the lines that they have asked for
-/// crowd each other out of the cache, which two threads of a busy machine share.
-const MAX_UNDER_WAY: usize = 5;
+/// crowd each other out of the cache.
+const MAX_UNDER_WAY: usize = 8;
+/// From so many spectra on a query has more lines, and fewer are under way. That saves a twentieth
+/// when all cores search, and costs a lone core about 3%. See `journal/families.md`.
+const LARGE_LAB: u64 = 10_000_000;
+const MAX_UNDER_WAY_IN_LARGE_LAB: usize = 5;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;
 
@@ -85,7 +89,9 @@ impl Kernel {
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
         let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
-        let under_way = index_queries.len().min(MAX_UNDER_WAY);
+        let is_large = snapshot.spectra() >= LARGE_LAB;
+        let most = if is_large { MAX_UNDER_WAY_IN_LARGE_LAB } else { MAX_UNDER_WAY };
+        let under_way = index_queries.len().min(most);
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();
         prefetch_queue.start_near(snapshot.address());

@@ -147,17 +147,21 @@ impl Plan {
         prefetch_queue.ask::<8>();
         self.find_dense_ions(vectors, sheet, query);
         prefetch_queue.ask::<8>();
+        let count = self.reached_ions().len();
+        let rows = &sheet.dense_rows()[tiles.clone()];
+        prefetch_queue.touch(vectors, rows);
         prefetch_queue.touch(vectors, &sheet.heads()[range.groups.clone()]);
-        let (ions, before_rows) = (self.reached_ions(), prefetch_queue.mark());
-        let (mut queue, mut pages) =
-            prefetch_queue.back_and_pages(sheet.dense_rows(), ions.len() * tiles.len(), ions.len());
-        for first in
-            ions.iter().map(|ion| ion * sheet.entry().row_lines() as u32 + tiles.start as u32)
+        let before_rows = prefetch_queue.mark();
+        let mut queue = prefetch_queue.back(sheet.dense_rows(), count * tiles.len());
+        for (part, ions) in
+            parts_of(&self.tables.reached)[..count.div_ceil(VECTOR)].iter().enumerate()
         {
-            queue.push_first(vectors.load(&PLACES) + first, tiles.len());
-            pages.push_one(first + tiles.len() as u32 / 2, true);
+            for tile in tiles.clone() {
+                let lines = vectors.load(ions) + (tile * DENSE_IONS) as u32;
+                queue.push_first(lines, VECTOR.min(count - VECTOR * part));
+            }
         }
-        drop((queue, pages));
+        drop(queue);
         self.rows = [before_rows, prefetch_queue.mark()];
         let [first, last] = [tiles.start, tiles.end - 1].map(|tile| tile * size_of::<u64>() / LINE);
         prefetch_queue.push_run(vectors, sheet.first_groups(), first, last + 1 - first);

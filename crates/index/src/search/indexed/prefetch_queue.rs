@@ -16,7 +16,7 @@ use crate::prefetch::{self, Hint, LINE};
 const LINES_PER_PAGE: u32 = 64;
 /// When a step begins, this many lines should have been asked for, from its own first on. A step with more asks
 /// for the rest as it works.
-const LEAD: usize = 176;
+const LEAD: usize = 96;
 /// A Zen 3 drops all but about 26 lines of those that are asked for in a row.
 const BURST: usize = 24;
 
