@@ -29,7 +29,9 @@ with staged("--labs", 1) as mesh:
     deposits = {"library.mgf": 0, "Tims.mgf": 6, f"{hostile}.mgf": 7, "unsearchable.mgf": 10}
     assert [(row["name"], row["unidentified"]) for row in sorted(listed(mesh), key=lambda row: row["name"])] == sorted(deposits.items())
     assert [row[0][2] for row in seen(mesh, 1, 5, 11, 21)] == [peptide_number(1), None, peptide_number(11), None]
-    assert sorted(file.name for file in made.iterdir()) == sorted(f"{run}.{end}" for run in ("Tims", hostile) for end in ("mgf", "results.tsv"))
+    notes = set(made.glob(".spectramesh-watch-source-*"))
+    shown = sorted(file.name for file in set(made.iterdir()) - notes)
+    assert len(notes) == 2 and shown == sorted(f"{run}.{end}" for run in ("Tims", hostile) for end in ("mgf", "results.tsv"))
     assert sorted(archive.rglob("*")) == before and not trap.exists() and sorted(calls.read_text().split()) == list("cccsss")
 
     # Only what has failed is tried again, and its labels replace the run.

@@ -29,7 +29,7 @@ pub fn report(
     list: &DepositList,
 ) -> ExitCode {
     let mut plan = pairing::plan(&folder.files, &HashMap::new(), folder.rules());
-    let (jobs, mut totals) = (tools.take_jobs(&mut plan, folder), Totals::default());
+    let (mut jobs, mut totals) = (tools.take_jobs(&mut plan, folder), Totals::default());
     let tell = |file: &Path, news: &str| say(printable(&format!("{} {news}", file.display())));
     for step in &plan {
         let candidate = match step {
@@ -60,6 +60,12 @@ pub fn report(
             &news.unwrap_or_else(|error| format!("would be refused: {error:#}")),
         );
     }
+    for (input, objection) in jobs.iter().filter_map(|it| Some((&it.input, it.objection.as_ref()?)))
+    {
+        totals.refused += 1;
+        tell(input, &format!("would be refused: {objection}"));
+    }
+    jobs.retain(|job| job.objection.is_none());
     for Job { tool, input, .. } in &jobs {
         tell(
             input,

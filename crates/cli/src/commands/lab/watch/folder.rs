@@ -58,6 +58,11 @@ impl Stamp {
 }
 
 impl Stamp {
+    /// What of it outlasts a move to another disk, or a change of owner.
+    pub fn length_and_time(&self) -> String {
+        format!("{} bytes, modified at {}\n", self.length, self.modified.0)
+    }
+
     /// That of all the files in a vendor's folder together, or of a file and SCIEX's `.scan` beside it.
     fn of_raw_data(path: &Path) -> Stamp {
         let parts =
@@ -151,8 +156,13 @@ impl Folder {
                 File { stamp, content: Content::Unsettled, digest: Digest::new(), examine_at };
             let file = self.files.entry(path.clone()).or_insert(new);
             if file.examine_at.is_some_and(|due| due <= now) {
-                file.content =
-                    examine(&path, &self.rules).unwrap_or_else(|error| left_for(&path, &error));
+                file.content = match namesake(&path, folder, self.output.as_deref()) {
+                    Some(other) => unreadable(format_args!(
+                        "{} has the same name, so rename or remove one of them",
+                        other.display()
+                    )),
+                    None => examine(&path, &self.rules).unwrap_or_else(|it| left_for(&path, &it)),
+                };
                 if matches!(file.content, Content::Spectra(_) | Content::Identifications(_)) {
                     match content_of(&path) {
                         Ok(digest) => file.digest = digest,
@@ -165,6 +175,13 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// Runs and questions go by their files' names, so the two folders must not share one.
+fn namesake(path: &Path, folder: &Path, output: Option<&Path>) -> Option<PathBuf> {
+    let name = path.file_name().filter(|_| is_named_like_spectra(path))?;
+    let both = [output?, folder].map(|it| it.join(name));
+    both.into_iter().find(|other| other != path && other.exists())
 }
 
 /// In lower case, and without `.gz`.

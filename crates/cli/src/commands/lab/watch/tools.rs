@@ -2,11 +2,12 @@
 //!
 //! They write into a hidden folder, and what they make is moved into sight only once they have
 //! succeeded. So the files themselves say what is done, and a restart repeats nothing.
+//! A hidden note beside a converted run tells its vendor's file from others of that name.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -16,7 +17,7 @@ use formats::{Identifications, LibraryItem};
 use super::folder::{
     Folder, Stamp, is_named_like_a_table, is_named_like_raw_data, is_named_like_spectra, plain_name,
 };
-use super::marks::run_of;
+use super::marks::{digest_of, run_of};
 use super::pairing::{NO_TABLE, Step};
 use super::state::FILE_PREFIX;
 
@@ -50,6 +51,8 @@ pub enum Tool {
 pub struct Job {
     pub tool: Tool,
     pub input: PathBuf,
+    /// Why it fails without being run.
+    pub objection: Option<String>,
     stamp: Stamp,
 }
 
@@ -58,12 +61,14 @@ pub struct Tools {
     output: PathBuf,
     /// Each file gets one try, until it changes.
     tried: HashSet<(PathBuf, Stamp)>,
+    /// The vendors' files that agree with their notes, which are then not read at every look.
+    noted: HashSet<(PathBuf, Stamp)>,
 }
 
 impl Tools {
     pub fn new(flags: ToolFlags, folder: &Path) -> Tools {
         let output = flags.output.clone().unwrap_or_else(|| folder.to_owned());
-        Tools { flags, output, tried: HashSet::new() }
+        Tools { flags, output, tried: HashSet::new(), noted: HashSet::new() }
     }
 
     pub fn converts(&self) -> bool {
@@ -80,13 +85,18 @@ impl Tools {
         let runs = HashMap::<_, _>::from_iter(runs.map(|path| (run_of(path), path)));
         let mut jobs = Vec::new();
         plan.retain_mut(|step| {
+            let mut objection = None;
             let (tool, input) = match step {
                 Step::Leave { file, reason, .. }
                     if self.converts() && is_named_like_raw_data(file) =>
                 {
                     if let Some(run) = runs.get(&run_of(&file.with_extension("mgf"))) {
-                        *reason = format!("its run is taken from {}", run.display());
-                        return true;
+                        objection = self.objection_to(file, run, folder);
+                        if objection.is_none() {
+                            *reason = format!("its run is taken from {}", run.display());
+                            return true;
+                        }
+                        *reason = format!("{} has its name", run.display());
                     }
                     (Tool::Convert, &*file)
                 }
@@ -102,11 +112,45 @@ impl Tools {
                 self.tried.insert(key);
                 return true;
             }
-            jobs.push(Job { tool, input: key.0, stamp: key.1 });
+            jobs.push(Job { tool, input: key.0, objection, stamp: key.1 });
             false
         });
         jobs.sort_by_key(|job| job.tool);
         jobs
+    }
+
+    fn note_for(&self, raw: &Path) -> PathBuf {
+        let run = digest_of(&run_of(&raw.with_extension("mgf")));
+        self.output.join(format!("{FILE_PREFIX}source-{}", &run[..32]))
+    }
+
+    /// Why the `run` of its name cannot stand for `raw`. One that the curator made has no note.
+    fn objection_to(&mut self, raw: &Path, run: &Path, folder: &Folder) -> Option<String> {
+        let key = (raw.to_owned(), folder.files[raw].stamp);
+        if self.noted.contains(&key) {
+            return None;
+        }
+        let note = self.note_for(raw);
+        let source = match fs::read_to_string(&note) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            Err(error) => return Some(format!("cannot read {}: {error}", note.display())),
+            Ok(source) => source,
+        };
+        // SCIEX writes both for one run.
+        let twins = ["wiff", "wiff2"].map(|ending| raw.with_extension(ending));
+        let twins = twins.iter().filter(|_| twins.contains(&key.0));
+        let mut stamps = twins.filter_map(|it| Some(folder.files.get(it)?.stamp)).chain([key.1]);
+        if stamps.any(|stamp| stamp.length_and_time() == source) {
+            self.noted.insert(key);
+            return None;
+        }
+        Some(format!(
+            "{} was made from another file of this name, or before this one changed. If this is \
+             another run, rename it or name another --output. To convert it anew, delete that run \
+             and its tables. If it is the same, delete {}",
+            run.display(),
+            note.display()
+        ))
     }
 
     fn command(&self, tool: Tool) -> Option<&str> {
@@ -119,6 +163,9 @@ impl Tools {
     /// Returns the files that the job has made.
     pub fn run(&mut self, job: &Job, folder: &Folder, lab: &str) -> anyhow::Result<Vec<PathBuf>> {
         self.tried.insert((job.input.clone(), job.stamp));
+        if let Some(objection) = &job.objection {
+            bail!("{}", client::printable(objection));
+        }
         let scratch = self.output.join(format!("{FILE_PREFIX}{lab}.unfinished"));
         // An interrupted command may have left it.
         let _ = fs::remove_dir_all(&scratch);
@@ -156,6 +203,11 @@ impl Tools {
         let keep = |file: &PathBuf| {
             let target = self.output.join(name_for(file, &run, job.tool));
             ensure!(target.symlink_metadata().is_err(), "{} is there already", target.display());
+            if job.tool == Tool::Convert {
+                let mut note = File::create(self.note_for(&job.input))?;
+                note.write_all(job.stamp.length_and_time().as_bytes())?;
+                note.sync_all()?;
+            }
             // A file that a power cut has shortened would pass for a whole one.
             File::open(file)?.sync_all().and_then(|()| fs::rename(file, &target))?;
             Ok(target)
