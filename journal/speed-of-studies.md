@@ -27,4 +27,5 @@ Python's `variants` still took 37 s. It made an object of every spectrum, guess 
 
 It made 237,000 `Hit` objects, only to read their fields. Rust now turns the hits' JSON into arrays, and a text that many rows share is made once. An answer whose hits have been looked at takes the old way, and a test holds the two equal.
 
-[The results](../docs/evaluation/results.md#a-studys-jobs) have the times.
+[The results](../docs/evaluation/results.md#a-studys-jobs) have the times. A run of 321 spectra still misses the goal for variants, since the index is built whatever the run's size. Building it during the first search would hide about a second of that, and was not tried.
+The question for the budget adds a round trip to every `identify` of over 100 spectra. We did not time that by itself.
