@@ -47,9 +47,10 @@ class OldRecords(Volumes):
         return outcome
 
     def seal_runs(self, lab: str) -> list[tuple[str, dict]]:
-        """Each will get a context with its replacement."""
+        """Each will get a context with each of its replacements, which are told to inherit nothing."""
         candidates = (f"{self.shared.seed}.{lab}.run.{nth}.bulk9" for nth in count())
-        names = islice((name for name in candidates if context_of(data.reading(name, 1))), ROUNDS * EACH_ROUND * len(self.labs[lab]) + 1)
+        fitting = (name for name in candidates if all(context_of(data.reading(name, nth)) for nth in (1, 2)))
+        names = islice(fitting, ROUNDS * EACH_ROUND * len(self.labs[lab]) + 1)
         runs = [(name, self.save(lab, self.labs[lab][0], name, converted(name))["body"]) for name in names]
         self.fill_a_volume(lab)
         return runs

@@ -111,6 +111,11 @@ class Replacements:
     def went_to_last_release(self, name):
         return any(any(self.runs_last_release(each["node"], each["began"], each["got"])) for each in self.tries.get(name, ()))
 
+    def may_have_left_a_context(self, lab, number, start, end):
+        """0.4.0 keeps the context that a refused replacement has inherited, and a lab sweeps those only once all its nodes are new."""
+        is_stray = any(name not in self.confirmed and self.went_to_last_release(name) for name in self.rivals.get((lab, number), ()))
+        return is_stray and any(any(self.runs_last_release(node, start, end)) for node in self.h.labs[lab])
+
     def may_be_refused(self, each):
         """With 409. A lab that refused every replacement would keep all the other rules."""
         h, nodes, start, end = self.h, self.h.labs[each["lab"]], each["began"] - FRESH, each["got"]
