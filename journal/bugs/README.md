@@ -87,6 +87,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
 | W295 | [Regionals that were short of CPU gave partial answers, and nobody was refused](W295-avoided-regionals-hide-their-lag.md) |
 | W334 | [An unfinished replacement stayed on the disk after its run was withdrawn](W334-revival-outlasts-its-withdrawal.md) |
+| W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |
 | W110 | [A replacement that is discarded leaves the old deposit's context in the ledger](W110-discarded-replacement-keeps-a-context.md) |

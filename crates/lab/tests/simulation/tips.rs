@@ -133,3 +133,17 @@ fn a_whole_machine_of_a_history_that_was_given_up_does_not_either() {
         assert_eq!(world.published(), (2, vec![1, 2]));
     }
 }
+
+#[test]
+fn a_restore_finds_no_loss_in_a_run_that_was_replaced_and_withdrawn_and_then_revived() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.replace(1, 2);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.withdraw_number(2, None);
+        world.replace(2, 3);
+        world.go_back(EMPTY, None);
+        world.start_lab();
+        assert_eq!((world.open_losses(), world.published()), (vec![], (3, vec![1, 2])));
+    }
+}

@@ -105,6 +105,16 @@ impl World {
     }
 
     pub fn record_losses(&mut self, id: NodeId, era: Option<Era>, seen: Vec<Sighting>) {
+        let promises = &self.promises[self.nodes[id].lab];
+        let machine = &self.nodes[id].running.as_ref().unwrap().machine;
+        let is_made_up = |it: &Sighting| {
+            let &Sighting::Removal(number) = it else { return false };
+            machine.records_after(number - 1).take(1).any(|it| !promises.may_be_retired(&it.digest))
+        };
+        assert!(
+            promises.has_lost_a_disk || !seen.iter().any(is_made_up),
+            "an ordinary restore loses a removal that nobody has made"
+        );
         let (lab, era) = (LabId(self.nodes[id].lab as u32), era.unwrap_or_default());
         let asked = seen.into_iter().map(|what| (Loss { lab, era, what }, LossMark::Suspected));
         let asked = Vec::from_iter(asked);

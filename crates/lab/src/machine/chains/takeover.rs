@@ -109,6 +109,8 @@ impl<'a> Chains<'a> {
         let late = published.filter(move |new| {
             link_of(new).is_some_and(|link| self.is_called_off(new.digest, link))
                 && self.predecessor(new).is_some_and(|old| self.is_ended(shorten(&old.digest)))
+                // The withdrawal knew of that one, so it says nothing against its revivals.
+                && !self.is_ended(shorten(&new.digest))
         });
         let live = late.flat_map(move |new| self.candidates(new, self.ledger.published()));
         live.map(|it| it.number)
