@@ -334,7 +334,7 @@ IN_DEPOSITS += [
 def plant_in_answers(h, files, waiting):
     """(promise, whether it was caught). A forgery for which the record has no fit answer counts as missed."""
     waiting = list(waiting)
-    for ask in (ask for path in sorted(h.folder.glob(files))[:6] for ask in verdict.searches(path)):
+    for ask in (ask for path in sorted(h.folder.glob(files)) if waiting for ask in verdict.searches(path)):
         if ask["status"] == 200 and ask["kind"] != "bad" and (ask["length"] < 50000 or ask["stream"] == "run") and waiting:
             for promise, forge in list(waiting):
                 try:
