@@ -23,6 +23,7 @@ A schedule takes 15 ms of a busy core when it is optimised, and 18 ms in the dev
 | 20,000 just before W332's fix, from 11,000,000 | A file that stayed ([W334](bugs/W334-revival-outlasts-its-withdrawal.md)) |
 | 32,000 at e30c0db0, from 12,000,000 | Two more of W334 |
 | 12,000 during W334's fix, from 12,032,000 | Nothing |
+| The usual seeds of the plan with notices | A node that was still checking a new era wrote no tip, blamed its disk, and gave a receipt. The lab's tips were then distrusted for good. It now waits for that check |
 
 **A million have not been run on the present code.** None of the last 84,000 lost, revived or doubled a spectrum, but about one in 17,000 found some fault. So expect a million to find more. This runs 100,000 of each of ten plans:
 

@@ -53,6 +53,12 @@ impl Confirmation {
         if let Err(error) = reconciler.outcome(checked, deadline, turn)? {
             return Some(Err(Refusal::Directory(error)));
         }
+        // No tip is written until the node knows the era of its numbers, which is not the disk's fault.
+        let awaits_era = reconciler.era().is_none() && !inventory.ledger().has_left();
+        if awaits_era && !services.tip.is_over(self.tip) {
+            self.tip_by = None;
+            return turn.has_reached(deadline).then_some(Err(Refusal::NotReconciled));
+        }
         let tip_by = *self.tip_by.get_or_insert(turn.after(TIP_TIMEOUT));
         if !services.tip.is_over(self.tip) {
             turn.has_reached(tip_by).then(|| distrust_tips(inventory.ledger_mut()))?;
