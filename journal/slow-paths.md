@@ -48,9 +48,10 @@ That costs 123 to 144 batches, or 5%. Only a proof of the acceptance that travel
 | Case of `scripts/overload` | Mesh | Outcome |
 |---|---|---|
 | `pauses`, before the hedges | 45 labs of 100,000 and three of 12 million, with `--mass-slice 0.05`, at 200 batches a second on 8 cores, 69 to 74% busy | 99.94 and 99.96% good in 24 s, and no refusal |
-| `kills` | 16 labs of 20,000, at 128 batches a second on 4 cores, 51% busy | 100% good in one run of 10 s |
 
-**Kills at 80% of the peak, twice the peak, and the cases `leaves` and `regionals` were measured only in simulation.** Our cores had no steady peak: a spectrum's CPU doubled within minutes, in every role alike.
+[Kills at 80% of the peak, and twice the peak](../docs/evaluation/results.md#failures-and-overload) were measured on a machine of their own. These cores had no steady peak: a spectrum's CPU doubled within minutes, in every role alike.
+
+**The cases `leaves` and `regionals` have no figures yet,** and only the simulation shows that starved regionals have no cliff.
 We first starved a tier with a niceness of 10 beside eight busy loops. The leaves then completed 3 of 20 batches a second and 35 of 160, and the regionals next to none. We think that they waited too long for each turn on the core, so those cases now only confine the tier.
 
 ## More saved room for a quota
