@@ -67,6 +67,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W242 | [The disks of a history that was given up brought a withdrawn run back in silence](W242-abandoned-disks-revive-a-run.md) |
 | W247 | [A few schedules doubled or revived a run](W247-rare-schedules-give-wrong-answers.md) |
 | W340 | [A file that had lost its number doubled a run, or brought a withdrawn one back](W340-displaced-file-revives-a-run.md) |
+| W342 | [A restore gave deposits today's date, which kept their lab out at level 16](W342-restore-dates-deposits.md) |
 | W341 | [A withdrawal left the file of a replacement that was retired meanwhile](W341-withdrawal-misses-a-retired-replacement.md) |
 | W243 | [A withdrawal that had missed a keeping was confirmed while its run stayed searched](W243-withdrawal-misses-a-keeping.md) |
 | W244 | [A restored directory got a replacement without the withdrawal of its old deposit](W244-restoration-misses-a-peers-news.md) |

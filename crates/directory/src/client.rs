@@ -127,11 +127,27 @@ impl DirectoryClient {
         loop {
             let part = lost.take_part();
             if !lost.has_records() {
-                return self.change_lab(published.with(part)).await.map(drop);
+                return self.restore_part(part, published).await;
             }
             // Or another node could have this part dropped, and the next would follow other records.
             let count = published.count.min(lost.first.saturating_sub(1));
-            self.change_lab(Publication { count, ..published.clone() }.with(part)).await?;
+            self.restore_part(part, Publication { count, ..published.clone() }).await?;
+        }
+    }
+
+    async fn restore_part(
+        &self,
+        mut part: Restoration,
+        published: Publication,
+    ) -> Result<(), DirectoryError> {
+        let is_dated = part.deposits.iter().any(|it| it.reading.month.is_some());
+        match self.change_lab(published.clone().with(part.clone())).await {
+            // The directory may have gone back to before level 17. The lab's ledgers keep the dates.
+            Err(DirectoryError::Invalid(_)) if is_dated => {
+                part.deposits.iter_mut().for_each(|it| it.reading.month = None);
+                self.change_lab(published.with(part)).await.map(drop)
+            }
+            outcome => outcome.map(drop),
         }
     }
 

@@ -75,7 +75,12 @@ pub fn build(
             && (is_known || deposit.reading.provenance.replaces.is_none())
     });
     inventory.sort_for_recording(&mut files);
-    let mut files = files.into_iter().map(|file| file.deposit).peekable();
+    // A file is described with today's date, and only its record says when it came.
+    let with_its_date = |FileDescription { deposit, .. }| {
+        let month = ledger.record_of(&deposit.digest).and_then(|it| it.reading.month);
+        NewDeposit { reading: deposit.reading.dated(month), ..deposit }
+    };
+    let mut files = files.into_iter().map(with_its_date).peekable();
     for RecordedDeposit { number, digest, name, reading } in ledger.records_after(kept) {
         let file = files.next_if(|file| file.digest == *digest);
         // Another reading of the file says nothing of the deposit.

@@ -177,10 +177,10 @@ impl World {
         match action {
             Action::Describe(purpose, digests) => {
                 let describe = |digest: &Digest| {
-                    Some(FileDescription {
-                        order: disk.sync_file(digest)?,
-                        deposit: files::describe_as(*digest, disk.reading_of(digest)?),
-                    })
+                    let order = disk.sync_file(digest)?;
+                    let mut deposit = files::describe_as(*digest, disk.reading_of(digest)?);
+                    deposit.reading.month = spectra::Month::new(2027, 1);
+                    Some(FileDescription { order, deposit })
                 };
                 let found = digests.iter().filter_map(describe).collect();
                 digests.into_iter().for_each(|digest| self.note_file(id, digest));

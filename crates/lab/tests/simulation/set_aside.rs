@@ -159,3 +159,16 @@ fn a_file_that_has_lost_its_number_is_adopted_beside_a_copy_and_kept_if_it_has_r
         assert!(world.nodes[0].disk.files.contains_key(&digest(1)));
     }
 }
+
+#[test]
+fn no_deposit_gets_the_date_of_a_restore_or_of_its_adoption() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.go_back(EMPTY, None);
+        world.nodes[0].disk.generate(digest(2));
+        world.start_lab();
+        let dates =
+            world.directory.page(0).unwrap().deposits.into_iter().map(|it| it.reading.month);
+        assert_eq!(Vec::from_iter(dates), [None, None]);
+    }
+}
