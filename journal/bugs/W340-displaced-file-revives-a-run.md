@@ -7,7 +7,7 @@ The first node gave up its number, and adopted its file as it did any that may h
 
 ## Fix
 
-A node adopts such a file by itself only if it has no *rival* (`lab/machine/rivals.rs`). That is a deposit of another chain which has its scans, and is withdrawn or came after the histories parted.
+A node adopts such a file by itself only if it has no *rival* (`lab/machine/rivals.rs`). That is a deposit of another chain which has its scans, and is withdrawn. For a converted run or a replacement, a live one counts too if it came after the histories parted.
 The record has the same condition as a command's upload, so the comparison is repeated if the lab has changed meanwhile.
 
 A file with a rival stays set aside, and `lab settle --adopt` asks about it. It is erased if it was converted from the same file as a deposit that the other history has saved and withdrawn.
@@ -15,6 +15,7 @@ A file with a rival stays set aside, and `lab settle --adopt` asks about it. It 
 | Option | Why not |
 |---|---|
 | Never adopt unasked | A deposit with a receipt would wait for a curator after every dispute, though nearly none has a rival |
+| Let a live deposit be any file's rival | That was our first fix, and the probe of F446 failed: a plain upload with a receipt got no new number. Such an upload may double a live scan anyway |
 | Compare only the sources' digests | A merged file has several runs, and one run has several exports |
 | Let every deposit be a rival | A copy that was saved beside an earlier deposit would stay set aside, and a deliberate revival would be erased. So a ledger now marks where it has given up its numbers |
 

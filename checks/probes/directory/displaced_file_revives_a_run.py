@@ -1,5 +1,6 @@
 """W340: a file has lost its number in a restore, and the other history has its scans in another file.
-The node must not adopt it by itself, whether that deposit is live or withdrawn. If the two have other scans, it must."""
+The node must not adopt it by itself, whether that deposit is live or withdrawn. If the two have other scans, it must.
+So it must beside a live deposit if the file is no converted run, since a plain upload may double a scan."""
 import shutil
 
 from checks.harness.folders import copy_folder
@@ -9,12 +10,14 @@ from checks.harness.spectra import library
 from checks.harness.verdict import judge, until, within
 from checks.probes.kits.accepting import keep_accepting_losses
 
+CONVERTED = f"run.mgf&sources={'7' * 64}&revision=5"
+
 
 def listed(mesh: Scene, what: str) -> int:
     return len((mesh.at_lab(0, "/v1/deposits")[1] or {}).get(what, []))
 
 
-def stage(withdraws: bool, shares_scans: bool = True) -> str | None:
+def stage(withdraws: bool, shares_scans: bool = True, is_run: bool = True) -> str | None:
     with staged("--labs", 1) as mesh:
         keep_accepting_losses(mesh)
         replicas, [lab] = mesh.nodes("directory"), mesh.nodes("lab")
@@ -31,7 +34,7 @@ def stage(withdraws: bool, shares_scans: bool = True) -> str | None:
 
         until_healthy(lab)
         restart(save="empty")
-        until("a receipt", lambda: mesh.deposit(0, library(range(20)).encode()) == 201)
+        until("a receipt", lambda: mesh.deposit(0, library(range(20)).encode(), CONVERTED if is_run else "library.mgf") == 201)
         restart(save="first", load="empty")
         other = library(range(30) if shares_scans else range(100, 130)).encode()
         digest = until("a receipt", lambda: (mesh.at_lab(0, "/v1/deposits?name=other.mgf", other)[1] or {}).get("digest"))
@@ -45,7 +48,7 @@ def stage(withdraws: bool, shares_scans: bool = True) -> str | None:
         start(mesh, lab)
         until("the file has lost its number", lambda: listed(mesh, "set_aside") == 1 or listed(mesh, "deposits") == 2)
         is_adopted = within(10, lambda: listed(mesh, "deposits") == 2)
-        return None if bool(is_adopted) != shares_scans else f"the file is {'' if is_adopted else 'not '}adopted"
+        return None if bool(is_adopted) != (shares_scans and (is_run or withdraws)) else f"the file is {'' if is_adopted else 'not '}adopted"
 
 
 def beside_a_live_deposit() -> str | None:
@@ -60,4 +63,12 @@ def with_other_scans() -> str | None:
     return stage(True, shares_scans=False)
 
 
-judge(beside_a_live_deposit, after_a_withdrawal, with_other_scans)
+def a_library_beside_a_live_deposit() -> str | None:
+    return stage(False, is_run=False)
+
+
+def a_library_after_a_withdrawal() -> str | None:
+    return stage(True, is_run=False)
+
+
+judge(beside_a_live_deposit, after_a_withdrawal, with_other_scans, a_library_beside_a_live_deposit, a_library_after_a_withdrawal)

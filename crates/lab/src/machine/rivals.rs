@@ -78,7 +78,8 @@ impl RivalSearch {
     }
 }
 
-/// No other reading of its own run is, nor a live deposit that every history has had.
+/// No other reading of its own run is, nor a live deposit that every history has had. A file that was
+/// sent as it is may have come by a plain upload, which may double any live scan.
 fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Digest) -> bool + 'a {
     let (ledger, chains, link) =
         (inventory.ledger(), inventory.chains(), file.reading.provenance.replaces);
@@ -87,9 +88,10 @@ fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Dig
     let mut run = BTreeSet::from_iter(named.clone());
     run.extend(named.flat_map(|it| chains.same_run(it)).map(|it| it.digest));
     let shared = ledger.marks().shared_by_all_histories();
+    let is_run = link.is_some() || file.reading.provenance.converted.is_some();
     move |other| match ledger.number_of(other) {
         _ if run.contains(other) => false,
-        Some(number) => number > shared || ledger.is_withdrawn(other),
+        Some(number) => is_run && number > shared || ledger.is_withdrawn(other),
         // It may be an earlier reading, which has lost its record too.
         None => link.is_none(),
     }
