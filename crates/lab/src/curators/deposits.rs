@@ -1,7 +1,7 @@
 //! Depositing, listing and withdrawing, and leaving the mesh.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use api::{
     Answer, Departure, DepositList, DepositReceipt, DepositRecord, FileWithdrawal, Problem,
@@ -28,6 +28,8 @@ use crate::machine::{
     DepositName, Event, GivenContext, ListedDeposit, Refusal, Request, Response, Seen, Sender,
     Upload,
 };
+
+const WAIT_FOR_LEVEL: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -179,6 +181,12 @@ pub async fn deposit(
     storage.watch.check()?;
     let place = api.uploads.take(curator)?;
     let under_way = api.driver.begin_upload();
+    // A node on an empty disk may have read its records before it hears the mesh's level.
+    let level = api.directory.endpoint().level().heard_above(net::Level::FIRST);
+    let has_level = tokio::time::timeout(WAIT_FOR_LEVEL, level).await.is_ok();
+    if !has_level && (answer.replace.is_some() || keeps_unidentified) {
+        return Err(Refusal::NotReconciled.into());
+    }
     api.driver.request(Request::Admit).await?;
     if answer.replace.is_some() {
         api.driver.query(|machine| machine.refuse_replacing())?;
