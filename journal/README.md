@@ -52,6 +52,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [index-damage.md](index-damage.md) | Searching a checked copy in memory, and what a scrub cannot promise |
 | [lab-memory.md](lab-memory.md) | What a lab does before its memory is full, and then |
 | [witnesses-for-restarts.md](witnesses-for-restarts.md) | How two replicas of three go on after a crash or a shutdown |
+| [quick-deposits.md](quick-deposits.md) | How a large file is parsed once, and small ones overlap |
 | [first-read.md](first-read.md) | How a lab that restarts reads the directory in one call |
 | [restarts.md](restarts.md) | How a large lab without room on its disk is back in seconds |
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |

@@ -46,7 +46,7 @@ We timed a debug build against the release build of 0.4.0, once each, on three c
 | The same after a withdrawal | 185 (204) | 128 (192) |
 | Bytes on disk for each spectrum | 26, in deposits of 50 | 11.0 |
 
-We did not time a lab of 50 million. At this rate its first command would wait about 100 s on four cores, which is longer than the default of `--retry-for`.
+At this rate the first command in a lab of 50 million would wait about 100 s. [An optimised build](quick-deposits.md#the-first-command-in-a-large-lab) took 35.
 
 ## One request for each upload
 

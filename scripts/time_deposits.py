@@ -33,9 +33,11 @@ def main() -> None:
     parser.add_argument("files", nargs="+", type=Path, metavar="FILE")
     parser.add_argument("--binaries", nargs="+", default=["spectramesh"])
     parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--up", default="", help="further flags of `spectramesh up`; with --spectra-per-lab, the file is compared with those")
     options = parser.parse_args()
     for _, library, binary in itertools.product(range(options.rounds), options.files, options.binaries):
-        with tempfile.TemporaryDirectory() as mesh, subprocess.Popen([binary, "up", "--dir", mesh, "--labs", "1"], stdout=subprocess.DEVNULL) as up:
+        start = [binary, "up", "--labs", "1", *options.up.split()]
+        with tempfile.TemporaryDirectory() as mesh, subprocess.Popen([*start, "--dir", mesh], stdout=subprocess.DEVNULL) as up:
             try:
                 while up.poll() is None and not Path(mesh, "mesh.json").exists():
                     time.sleep(0.1)

@@ -22,7 +22,8 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, budget, deposit, list_deposits, entry, set_context, withdraw, withdraw_file, removals, upload_progress, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
+    paths(search, sightings, identify, q_values, lookup, lookup_sequences, digest, peaks, retired, renumbered, filter_marks, budget, deposit, list_deposits, entry, set_context, withdraw, withdraw_file, removals, upload_progress,
+        upload_number, settle, adopt, accept_loss, forget_old_machines, leave, list_searches, seen_names, policy, policy_version, policy_spread, accept_lost_policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -393,6 +394,19 @@ fn removals() {}
     )
 )]
 fn upload_progress() {}
+
+/// Wait up to 10 s until an upload has its number.
+///
+/// That is no receipt, but a file that is sent afterwards gets a later number.
+#[utoipa::path(get, path = "/v1/uploads/{name}/number", tag = "lab",
+    params(("name" = String, Path, description = "What the upload has given as `SpectraMesh-Upload`.")),
+    responses(
+        (status = 200, description = "The deposit's number.", body = u32, content_type = "application/json"),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 404, description = "It has got none in that time, or is over.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn upload_number() {}
 
 /// Get what a change of the policy gives as `based_on`.
 #[utoipa::path(get, path = "/v1/policy/version", tag = "lab", responses(

@@ -65,6 +65,8 @@ pub struct Upload<'a> {
     pub context: &'a ContextFields,
     /// See [`api::NOT_INHERITED`].
     pub not_inherited: Option<&'a str>,
+    /// Is told when the deposit has its number, which is before it is safe. A lab of 0.4 does not say.
+    pub on_number: Option<&'a tokio::sync::Notify>,
 }
 
 impl Upload<'_> {
@@ -324,8 +326,19 @@ impl Lab {
             exchange(&attempt.url, request).await.ok()
         };
         let limit = SILENCE * (1 << attempt.timeouts.min(6));
+        let tell_of_number = async {
+            let url = format!("{}/v1/uploads/{name}/number", attempt.url);
+            if let Some(listener) = upload.on_number
+                && exchange::<u32>(&attempt.url, self.failover.http.get(url)).await.is_ok()
+            {
+                listener.notify_one();
+            }
+            std::future::pending().await
+        };
         tokio::select! {
+            biased;
             receipt = exchange(&attempt.url, post) => receipt,
+            never = tell_of_number => never,
             () = silence(&sent, length, ask, limit) => Err(AttemptError::TimedOut),
         }
     }

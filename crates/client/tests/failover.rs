@@ -248,6 +248,7 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
         sources: None,
         converted_from: None,
         not_inherited: None,
+        on_number: None,
         marks: &[],
         seen: None,
         only_new: false,

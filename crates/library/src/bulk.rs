@@ -36,7 +36,8 @@ impl Library {
             let Prefilled { number, ref name, digest } = deposits[nth];
             let entries = entries_of(number)?.map(|entry| Ok::<_, Infallible>(entry.into()));
             let version = version_for(Revision::CURRENT, LogLevel::Sixteen);
-            let Ok(writer) = self.write(digest, version, entries, |it| sort(sorter, number, it))?;
+            let Ok(writer) =
+                self.write(digest, version, entries, |it| sort(sorter, number, &it))?;
             let provenance = writer.provenance(Provenance::default());
             let manifest = self.commit(writer, name, sorter.take_bins(), number, provenance)?;
             self.prefilled.lock().unwrap().insert(digest, manifest.clone());

@@ -27,10 +27,10 @@ pub use drafts::TempFile;
 pub use entries_digest::EntriesDigest;
 pub use error::{Damage, Error};
 pub use format::LogLevel;
-pub use library::{INDEX_FOLDER, Library};
+pub use library::{DepositDraft, INDEX_FOLDER, Library};
 pub use log::LOG_FOLDER;
 pub use log::file::Manifest;
-pub use spectrum_hashes::{HashIndex, Likeness, SpectrumHashes};
+pub use spectrum_hashes::{HashIndex, Likeness, ReadingKey, SpectrumHashes};
 
 /// Identifies a deposit within its lab. For most, it is the BLAKE3 hash of the file that was sent.
 pub type Digest = [u8; 32];

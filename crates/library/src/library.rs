@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use index::{DiskIndex, Index, ReadingId, Room, SegmentBuilder, Tuning};
 use spectra::{Bins, DepositEntry, Entry, Provenance, ShortDigest, TracedEntry};
 
-use crate::deposit_builder::{Built, DepositBuilder};
+use crate::deposit_builder::{BuilderThread, Built, DepositBuilder};
 use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
 use crate::format::{LogLevel, version_for};
@@ -30,6 +30,20 @@ pub(crate) fn id_of(reading: Provenance) -> ReadingId {
 fn open_unidentified(folder: &Path) -> index::Result<Arc<DiskIndex>> {
     let folder = folder.join(INDEX_FOLDER).join(UNIDENTIFIED_FOLDER);
     DiskIndex::open(&folder, Tuning::default()).map(Arc::new)
+}
+
+/// A deposit whose file and segment are made, and that is not in the log yet.
+pub struct DepositDraft {
+    writer: DepositWriter,
+    built: Built,
+    provenance: Provenance,
+}
+
+impl DepositDraft {
+    /// Whether it is of this deposit, with this link.
+    pub fn is_of(&self, digest: &Digest, replaces: Option<ShortDigest>) -> bool {
+        (self.writer.digest, self.provenance.replaces) == (*digest, replaces)
+    }
 }
 
 /// Methods that return a `Result` or change the index wait for the disk. The others do not.
@@ -116,33 +130,54 @@ impl Library {
         digest: Digest,
         entries: impl Iterator<Item = Result<TracedEntry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
-        let (order, has_failed) = (self.log.file_count() as u32 + 1, Cell::new(false));
-        let entries = entries.take_while(|_| !has_failed.get());
-        let mut builder = DepositBuilder::new(builder, Some(self.unidentified.builder()));
-        let index = |entry: &DepositEntry| {
-            builder.push(entry);
-            has_failed.set(builder.has_failed());
-        };
-        let version = version_for(provenance.revision, level);
-        let writer = match self.write(digest, version, entries, index)? {
-            Ok(writer) => writer,
-            Err(problem) => return Ok(Err(problem)),
-        };
-        let provenance = writer.provenance(provenance);
-        let built = builder.finish(digest, id_of(provenance))?;
-        let bins = built.identified.bins().clone();
-        let manifest = self.commit(writer, name, bins, order, provenance)?;
-        self.staged.lock().unwrap().insert(digest, built);
-        Ok(Ok(manifest))
+        match self.draft(builder, level, provenance, digest, entries)? {
+            Ok(draft) => self.stage_draft(draft, name).map(Ok),
+            Err(problem) => Ok(Err(problem)),
+        }
     }
 
-    /// Writes a deposit's entries to a temporary file, and shows each to `also`.
+    /// Does all the work of [`stage_with`](Self::stage_with) that leaves no trace if it is dropped.
+    pub fn draft<E>(
+        &self,
+        builder: SegmentBuilder,
+        level: LogLevel,
+        provenance: Provenance,
+        digest: Digest,
+        entries: impl Iterator<Item = Result<TracedEntry, E>>,
+    ) -> Result<Result<DepositDraft, E>, Error> {
+        let version = version_for(provenance.revision, level);
+        let builder = DepositBuilder::new(builder, Some(self.unidentified.builder()));
+        std::thread::scope(|threads| {
+            let (mut builder, has_failed) =
+                (BuilderThread::new(threads, builder), Cell::new(false));
+            let entries = entries.take_while(|_| !has_failed.get());
+            let index = |entry| has_failed.set(!builder.push(entry));
+            let writer = match self.write(digest, version, entries, index)? {
+                Ok(writer) => writer,
+                Err(problem) => return Ok(Err(problem)),
+            };
+            let provenance = writer.provenance(provenance);
+            let built = builder.join().finish(digest, id_of(provenance))?;
+            Ok(Ok(DepositDraft { writer, built, provenance }))
+        })
+    }
+
+    pub fn stage_draft(&self, draft: DepositDraft, name: &str) -> Result<Manifest, Error> {
+        let DepositDraft { writer, built, provenance } = draft;
+        let (digest, bins) = (writer.digest, built.identified.bins().clone());
+        let manifest =
+            self.commit(writer, name, bins, self.log.file_count() as u32 + 1, provenance)?;
+        self.staged.lock().unwrap().insert(digest, built);
+        Ok(manifest)
+    }
+
+    /// Writes a deposit's entries to a temporary file, and hands each on to `also`.
     pub(crate) fn write<E>(
         &self,
         digest: Digest,
         version: u8,
         entries: impl Iterator<Item = Result<TracedEntry, E>>,
-        mut also: impl FnMut(&DepositEntry),
+        mut also: impl FnMut(DepositEntry),
     ) -> Result<Result<DepositWriter, E>, Error> {
         let mut writer = DepositWriter::of_version(self.temp_file()?, digest, version)?;
         for traced in entries {
@@ -151,7 +186,7 @@ impl Library {
                 Err(problem) => return Ok(Err(problem)),
             };
             writer.push(&traced)?;
-            also(&traced.entry);
+            also(traced.entry);
         }
         if writer.counts[0] == 0 { Err(Error::Empty) } else { Ok(Ok(writer)) }
     }

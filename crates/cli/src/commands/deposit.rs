@@ -1,16 +1,23 @@
 //! `spectramesh deposit`: add files to a lab's library.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use api::{Answer, Replace};
+use api::{Answer, DepositReceipt, Replace};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use serde_json::json;
+use tokio::sync::Notify;
 
 use crate::depositor::{LabChoice, Selection, blames_the_file, describe, is_of_disk, question};
 
 const WAIT_FOR_REMOVALS: Duration = Duration::from_secs(3);
+/// A receipt takes about three times as long as a number.
+const MOST_UNCONFIRMED: usize = 6;
+const SMALL_FILE_BYTES: u64 = 4 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -76,24 +83,10 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (runtime, lab) = arguments.lab.connect()?;
     let seen = replace.map(|it| runtime.block_on(removals_so_far(&lab, it)));
     let (mut saved, mut failed) = (Vec::new(), Vec::new());
-    let mut files = arguments.files.iter();
-    for file in files.by_ref() {
+    // Says whether further files are worth sending.
+    let mut report = |file: &PathBuf, outcome: anyhow::Result<DepositReceipt>| {
         let name = file.to_string_lossy();
-        let tried = arguments.selection.try_to_convert(file, arguments.identifications.as_deref());
-        let sending = async {
-            let (mut prepared, converted) = tried?;
-            match converted {
-                Err(refusal) if replace.is_none() && !is_of_disk(&refusal) => {
-                    return prepared.restore_as_earlier(&lab, refusal).await;
-                }
-                converted => converted?,
-            }
-            if replace.is_some() {
-                prepared.seen = with_deposits_so_far(seen.clone(), &lab).await?;
-            }
-            prepared.send(&lab, &answer).await
-        };
-        match runtime.block_on(sending) {
+        match outcome {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));
                 context.warn_if_still_synthetic(file, &receipt);
@@ -115,10 +108,50 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
                 failed.push(failure);
                 if !blames_the_file(&error) {
                     eprintln!("{name} is not confirmed. It is safe to run this command again.");
-                    break;
+                    return false;
                 }
             }
         }
+        true
+    };
+    let (mut files, mut under_way) = (arguments.files.iter().peekable(), FuturesOrdered::new());
+    let (lab, answer, seen, mut goes_on) = (&lab, &answer, &seen, true);
+    while goes_on && let Some(file) = files.next() {
+        // Preparing a file holds up those that are under way.
+        let is_next_quick = replace.is_none()
+            && arguments.identifications.is_none()
+            && files.peek().is_some_and(|next| is_small(next));
+        let numbered = Arc::new(Notify::new());
+        let on_number = is_next_quick.then(|| numbered.clone());
+        let tried = arguments.selection.try_to_convert(file, arguments.identifications.as_deref());
+        let sending = async move {
+            let (mut prepared, converted) = tried?;
+            match converted {
+                Err(refusal) if replace.is_none() && !is_of_disk(&refusal) => {
+                    return prepared.restore_as_earlier(lab, refusal).await;
+                }
+                converted => converted?,
+            }
+            if replace.is_some() {
+                prepared.seen = with_deposits_so_far(seen.clone(), lab).await?;
+            }
+            prepared.on_number = on_number;
+            prepared.send(lab, answer).await
+        };
+        under_way.push_back(async move { (file, sending.await) });
+        // The next file goes once this one has its number, so the numbers keep the files' order.
+        runtime.block_on(async {
+            let mut has_number = false;
+            while !(has_number && goes_on && under_way.len() < MOST_UNCONFIRMED) {
+                tokio::select! {
+                    ended = under_way.next() => match ended {
+                        Some((file, outcome)) => goes_on &= report(file, outcome),
+                        None => break,
+                    },
+                    () = numbered.notified() => has_number = true,
+                }
+            }
+        });
     }
     failed.extend(files.map(|file| json!({"file": file.to_string_lossy(), "error": "not tried"})));
 
@@ -133,6 +166,10 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{outcome}");
     }
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn is_small(file: &Path) -> bool {
+    file.metadata().is_ok_and(|it| it.is_file() && it.len() <= SMALL_FILE_BYTES)
 }
 
 /// So that a copy of the upload which arrives late replaces no reading that was saved or kept after this.

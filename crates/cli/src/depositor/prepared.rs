@@ -32,6 +32,8 @@ pub struct Prepared {
     pub only_new: bool,
     /// As in [`Upload`].
     pub seen: Option<String>,
+    /// As in [`Upload`].
+    pub on_number: Option<std::sync::Arc<tokio::sync::Notify>>,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
     pub(super) left_out: Option<DepositReceipt>,
     /// Lines that say how it was made.
@@ -143,6 +145,7 @@ impl Prepared {
             answer,
             context,
             not_inherited: self.not_inherited,
+            on_number: self.on_number.as_deref(),
         }
     }
 }

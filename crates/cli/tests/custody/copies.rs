@@ -378,3 +378,29 @@ async fn an_adoption_brings_no_withdrawn_scan_back_unless_it_is_revived() {
     assert!(output.status.success(), "{output:?}");
     curator.await_holding(3).await;
 }
+
+/// The command sends each file before the one before it has its receipt.
+#[tokio::test]
+async fn many_files_are_numbered_in_their_order_and_each_is_compared_with_all_before_it() {
+    for nodes in [1, 2] {
+        let (lab, folder) = (Lab::of_nodes(nodes).await, tempfile::tempdir().unwrap());
+        let mut files = Vec::from_iter((1..=20).map(file));
+        files.insert(10, with_one_scan_of(10, 30));
+        files.insert(5, faulty_file(31));
+        files.insert(3, file(3));
+        let names = Vec::from_iter((0..files.len()).map(|nth| format!("{nth}.mgf")));
+        for (name, bytes) in names.iter().zip(files) {
+            std::fs::write(folder.path().join(name), bytes).unwrap();
+        }
+        let mut command = lab.curator(LAB).command(&format!("deposit --json {}", names.join(" ")));
+        let output = command.current_dir(&folder).output().await.unwrap();
+        let printed = String::from_utf8(output.stdout).unwrap();
+        let outcome: serde_json::Value =
+            serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+        let column = |list: &str, field: &str| {
+            Vec::from_iter(outcome[list].as_array().unwrap().iter().map(|it| it[field].clone()))
+        };
+        assert_eq!(column("deposits", "deposit"), Vec::from_iter((1..=3).chain(3..=20)));
+        assert_eq!(column("failed", "file"), ["6.mgf", "12.mgf"]);
+    }
+}

@@ -397,6 +397,7 @@ async fn a_revival_overrules_only_the_removals_that_its_sender_has_seen() {
             sources: Some(&sources),
             converted_from: None,
             not_inherited: None,
+            on_number: None,
             marks: &[],
             only_new: false,
             seen: Some(seen),

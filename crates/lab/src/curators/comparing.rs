@@ -11,9 +11,10 @@ use tokio::time::timeout;
 
 use super::context::CuratorApi;
 use super::error::DepositError;
+use super::known_files::Staged;
 use super::parse::{self, DepositRequest};
 use crate::driver::Driver;
-use crate::machine::{Comparison, Refusal, Sender, ToCompare};
+use crate::machine::{Comparison, Refusal, Sender, ToCompare, Upload};
 use crate::replication::withdrawn_hashes::{Gathered, gather};
 use crate::storage::Storage;
 
@@ -41,7 +42,7 @@ impl Comparer {
 
     pub async fn compare(
         &mut self,
-        ToCompare { held, withdrawn }: ToCompare,
+        ToCompare { held, unnumbered, withdrawn }: ToCompare,
     ) -> Result<Comparison, DepositError> {
         let (driver, storage) = (self.api.driver.clone(), self.api.driver.storage().clone());
         let asks_again = self.request.upload.sender != Sender::Http;
@@ -52,16 +53,19 @@ impl Comparer {
             waived: waived.into_iter().collect(),
             ..Default::default()
         };
-        if held.is_empty() && withdrawn.is_empty() {
+        if held.is_empty() && unnumbered.is_empty() && withdrawn.is_empty() {
             return Ok(comparison);
         }
 
-        let (hashes, request) = (self.hashes().await?, self.request.clone());
+        let (hashes, request) = (self.hashes(true).await?, self.request.clone());
         let from_log = sample_reader(driver);
         let looking = storage.blocking(move |disk| {
             let (own, of_run) = &*hashes;
-            let Comparison { held, withdrawn, .. } =
-                disk.compare_scans(ToCompare { held, withdrawn }, from_log, (own, of_run))?;
+            let Comparison { held, withdrawn, .. } = disk.compare_scans(
+                ToCompare { held, unnumbered, withdrawn },
+                from_log,
+                (own, of_run),
+            )?;
             let mut namesakes = Vec::from_iter(held.keys().copied());
             namesakes.retain(|digest| is_namesake(disk, &request, digest));
             let mut whole_runs = Vec::from_iter(held.keys().copied());
@@ -89,25 +93,46 @@ impl Comparer {
         }
     }
 
+    /// Spares the next command from hashing this large upload again, now that it is that file.
+    pub fn note_staged(&self, file: library::ReadingKey) {
+        let is_by_command = self.request.upload.sender != Sender::Http;
+        let Some(hashes) = self.hashes.clone().filter(|_| is_by_command && self.request.is_large())
+        else {
+            return;
+        };
+        let storage = self.api.driver.storage().clone();
+        let add = move |disk: &Storage| {
+            let sample = |_: &_| Ok(hashes.0.clone().into_sample());
+            // After a failure, the next comparison adds it.
+            let _ = disk.held_index.compare(&[file], sample, &SpectrumHashes::default(), &[]);
+        };
+        tokio::spawn(async move { storage.blocking(add).await });
+    }
+
     /// See [`UploadStep::Learn`](crate::machine::UploadStep::Learn).
     pub async fn learn(&mut self, digest: Digest) -> Result<(), DepositError> {
         let storage = self.api.driver.storage().clone();
         if storage.withdrawn_hashes.has(&digest) || storage.library.holds(&digest) {
             return Ok(());
         }
-        let sample = self.hashes().await?.0.clone().into_sample();
+        let sample = self.hashes(false).await?.0.clone().into_sample();
         if !sample.is_empty() {
             storage.blocking(move |disk| disk.withdrawn_hashes.keep(&digest, &sample)).await?;
         }
         Ok(())
     }
 
-    async fn hashes(&mut self) -> Result<Arc<Hashes>, DepositError> {
+    async fn hashes(&mut self, may_be_saved: bool) -> Result<Arc<Hashes>, DepositError> {
         if let Some(hashes) = &self.hashes {
             return Ok(hashes.clone());
         }
         let (_turn, request) = (self.api.parsers.acquire().await, self.request.clone());
-        let hashes = self.api.driver.storage().blocking(move |_| hashes_of(&request)).await?;
+        let hashes = self
+            .api
+            .driver
+            .storage()
+            .blocking(move |disk| hashes_of(disk, &request, may_be_saved))
+            .await?;
         Ok(self.hashes.insert(Arc::new(hashes)).clone())
     }
 }
@@ -161,9 +186,23 @@ pub async fn keep_hashes(api: &CuratorApi) {
 }
 
 /// Blocks.
-fn hashes_of(request: &DepositRequest) -> Result<Hashes, DepositError> {
+fn hashes_of(
+    disk: &Storage,
+    request: &DepositRequest,
+    may_be_saved: bool,
+) -> Result<Hashes, DepositError> {
     let (mut own, mut bytes) = (SpectrumHashes::default(), Vec::new());
-    parse::survey(request, |entry| own.push(entry))?;
+    // Most uploads are saved, so a large one is parsed only once. Any fault is left to its staging.
+    let Upload { bytes: digest, sources, answer, .. } = &request.upload;
+    let deposit = (sources.unwrap_or(*digest), None);
+    let is_worth_it = may_be_saved && request.is_large() && answer.replace.is_none();
+    let draft = is_worth_it.then(|| Staged::draft(disk, request, deposit, |it| own.push(it)));
+    if let Some(Ok(draft)) = draft {
+        *request.draft.lock() = Some(draft);
+    } else {
+        own = SpectrumHashes::default();
+        parse::survey(request, |entry| own.push(entry))?;
+    }
     if let Some(file) = &request.marks {
         file.read().and_then(|mut it| it.read_to_end(&mut bytes)).map_err(library::Error::from)?;
     }

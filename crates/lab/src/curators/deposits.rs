@@ -30,6 +30,7 @@ use crate::machine::{
 };
 
 const WAIT_FOR_LEVEL: Duration = Duration::from_secs(3);
+const WAIT_FOR_NUMBER: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -200,6 +201,7 @@ pub async fn deposit(
         Some(Replace::Deposit(number)) => api.driver.query(|machine| machine.revival_of(number)),
         _ => None,
     };
+    let watched = headers.get(api::UPLOAD).map(|name| api.progress.file_of(name.as_bytes()));
     let mut body = upload::Incoming::of(api.progress.count(&headers, body));
     let marks = upload::receive_marks(&storage, &mut body, marks).await?;
     let upload::Received { digest, file } = upload::receive(&storage, &mut body, u64::MAX).await?;
@@ -231,8 +233,9 @@ pub async fn deposit(
             file,
             marks,
             parser: None.into(),
+            draft: None.into(),
         };
-        let saved = save(&api, request).await;
+        let saved = save(&api, request, watched).await;
         drop((place, under_way));
         saved.inspect_err(|refusal| {
             tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
@@ -251,6 +254,18 @@ pub async fn progress(
     api.authorize(&headers)?;
     let unknown = || Problem::not_found("this node is receiving no upload of that name");
     api.progress.received(&name).map(Json).ok_or_else(unknown)
+}
+
+/// The number is no receipt. It only tells the sender that its next file will get a later one.
+pub async fn await_number(
+    State(api): State<Arc<CuratorApi>>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<u32>, Problem> {
+    api.authorize(&headers)?;
+    let number = tokio::time::timeout(WAIT_FOR_NUMBER, api.progress.number(&name, &api.driver));
+    let unknown = |_| Problem::not_found("no upload of that name has got a number at this node");
+    number.await.map(Json).map_err(unknown)
 }
 
 pub async fn withdraw(

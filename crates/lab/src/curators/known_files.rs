@@ -26,17 +26,25 @@ impl Staged {
         digest: Digest,
         replaces: Option<ShortDigest>,
     ) -> Result<Staged, DepositError> {
+        let made = request.draft.lock().take().filter(|(draft, _)| draft.is_of(&digest, replaces));
+        let (draft, report) = match made {
+            Some(made) => made,
+            None => Staged::draft(disk, request, (digest, replaces), |_| ())?,
+        };
+        Ok(Staged { manifest: disk.library.stage_draft(draft, &request.name)?, report })
+    }
+
+    /// What [`anew`](Self::anew) would put into the log. It shows each entry to `visit`.
+    pub fn draft(
+        disk: &Storage,
+        request: &DepositRequest,
+        (digest, replaces): (Digest, Option<ShortDigest>),
+        visit: impl FnMut(&spectra::DepositEntry) + Send,
+    ) -> Result<(library::DepositDraft, ParseReport), DepositError> {
         let deposit = (digest, Provenance { replaces, ..request.upload.provenance });
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
-        let (manifest, report) = parse::stage(
-            &disk.library,
-            builder,
-            request,
-            deposit,
-            request.skip_invalid,
-            Readers::Current,
-        )?;
-        Ok(Staged { manifest, report })
+        let rules = (request.skip_invalid, Readers::Current);
+        parse::draft(&disk.library, builder, request, deposit, rules, visit)
     }
 
     /// The recorded deposit, from an upload that has its entries.
@@ -49,9 +57,9 @@ impl Staged {
         // Files that were taken once are taken again, so nobody need recall --skip-invalid.
         let deposit = (record.digest, record.reading.provenance);
         let builder = disk.library.index().builder();
-        let (manifest, report) =
-            parse::stage(&disk.library, builder, request, deposit, true, readers)?;
-        Ok(Staged { manifest, report })
+        let (draft, report) =
+            parse::draft(&disk.library, builder, request, deposit, (true, readers), |_| ())?;
+        Ok(Staged { manifest: disk.library.stage_draft(draft, &request.name)?, report })
     }
 }
 

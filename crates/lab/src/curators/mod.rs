@@ -15,6 +15,7 @@ mod given_context;
 mod handover;
 mod known_files;
 mod parse;
+mod pieces;
 mod policy;
 mod read_ahead;
 mod saving;
@@ -61,6 +62,7 @@ pub fn router(
         .route("/v1/searches", get(searches::list))
         .route("/v1/searches/names", get(searches::names))
         .route("/v1/uploads/{name}", get(deposits::progress))
+        .route("/v1/uploads/{name}/number", get(deposits::await_number))
         .route_layer(from_fn_with_state(api.clone(), handover::hold_changes))
         .route("/v1/old-machines", delete(handover::take_as_stopped))
         .route("/v1/policy", get(policy::show).patch(policy::change).layer(Extension(is_revoked)))

@@ -1,13 +1,14 @@
 //! Reading an uploaded file, to look at it or to stage it. All of this blocks.
 
-use formats::{FileError, LibraryItem, LibraryReader, PeptideRules, Readers};
+use formats::{FileError, Format, LibraryItem, LibraryReader, PeptideRules, Readers};
 use index::SegmentBuilder;
-use library::{Digest, EntriesDigest, Library, LogLevel, Manifest, TempFile};
+use library::{DepositDraft, Digest, EntriesDigest, Library, LogLevel, TempFile};
 use parking_lot::Mutex;
 use spectra::{DepositEntry, Provenance, Revision, ShortDigest, TracedEntry};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::error::DepositError;
+use super::pieces::{Piece, Pieces};
 use super::read_ahead::read_ahead;
 use crate::machine::Upload;
 
@@ -30,6 +31,14 @@ pub struct DepositRequest {
     pub marks: Option<TempFile>,
     /// Its turn at one of the node's few parsers, while it has that.
     pub parser: Mutex<Option<OwnedSemaphorePermit>>,
+    /// What a large file will most likely become. It is made while the file's scans are hashed.
+    pub draft: Mutex<Option<(DepositDraft, ParseReport)>>,
+}
+
+impl DepositRequest {
+    pub fn is_large(&self) -> bool {
+        self.file.written() >= LARGE_FILE_BYTES
+    }
 }
 
 /// What the curator should know about a file: above all, the entries that are not in its deposit.
@@ -78,52 +87,55 @@ pub fn survey_as(
     Ok(Survey { spectra, entries: digest.finish(), read_alike_since, report: entries.report() })
 }
 
-/// Makes the file's entries durable here, as the deposit with this digest.
-pub fn stage(
+/// The deposit with this digest, which the file's entries make. It shows each to `visit`.
+pub fn draft(
     library: &Library,
     builder: SegmentBuilder,
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
-    skip_invalid: bool,
-    readers: Readers,
-) -> Result<(Manifest, ParseReport), DepositError> {
+    (skip_invalid, readers): (bool, Readers),
+    mut visit: impl FnMut(&DepositEntry) + Send,
+) -> Result<(DepositDraft, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid, readers)?;
-    let is_large = request.file.written() >= LARGE_FILE_BYTES;
+    let mut visited = entries.by_ref().inspect(|it| it.iter().for_each(|it| visit(&it.entry)));
     let save = |entries: &mut dyn Iterator<Item = _>| {
         let mut count = 0;
         let all = std::iter::from_fn(|| match entries.next() {
             None if count > 0 => {
                 // What follows waits for the disk, and other uploads must not queue behind that.
-                if std::mem::take(&mut count) <= FEW_ENTRIES && !is_large {
+                if std::mem::take(&mut count) <= FEW_ENTRIES && !request.is_large() {
                     request.parser.lock().take();
                 }
                 None
             }
             next => next.inspect(|_| count += 1),
         });
-        library.stage_with(builder, request.log_level, provenance, &request.name, digest, all)
+        library.draft(builder, request.log_level, provenance, digest, all)
     };
-    let staged = match is_large {
-        false => save(&mut entries),
-        true => std::thread::scope(|threads| save(&mut read_ahead(threads, &mut entries))),
+    let drafted = match request.is_large() {
+        false => save(&mut visited),
+        true => std::thread::scope(|threads| save(&mut read_ahead(threads, &mut visited))),
     };
     let report = entries.report();
-    if let Err(library::Error::Empty) = staged {
+    if let Err(library::Error::Empty) = drafted {
         let ParseReport { decoys, skipped, left_out, problems, warnings, .. } = report;
         let first = problems.first().or(warnings.last().filter(|_| left_out > 0));
         let first = first.map(|first| format!(": {first}")).unwrap_or_default();
         return Err(DepositError::Empty { name: request.name.clone(), decoys, skipped, first });
     }
-    if let Err(library::Error::Index(index::Error::NoRoom(reason))) = staged {
+    if let Err(library::Error::Index(index::Error::NoRoom(reason))) = drafted {
         return Err(DepositError::NoRoom(reason));
     }
-    Ok((staged??, report))
+    Ok((drafted??, report))
 }
 
 struct Entries {
     reader: LibraryReader<'static>,
     skip_invalid: bool,
     report: ParseReport,
+    /// They come first. If they stop short, the `reader` goes on from the index `given`.
+    pieces: Option<Pieces>,
+    given: u32,
 }
 
 impl Entries {
@@ -141,10 +153,31 @@ impl Entries {
         })?;
         let keeps_unidentified = request.keeps_unidentified;
         let reader = reader.with_rules(PeptideRules { keeps_unidentified, ..Default::default() });
-        Ok(Entries { reader, skip_invalid, report: ParseReport::default() })
+        // Only all of a run's spectra tell whether it is DIA.
+        let has_pieces = request.is_large()
+            && (reader.format(), readers, keeps_unidentified)
+                == (Format::Mgf, Readers::Current, false);
+        let source = has_pieces.then(|| file.read().ok()).flatten();
+        let pieces = source.and_then(|it| Pieces::of(it, file.written(), Entries::of_piece));
+        Ok(Entries { pieces, ..Entries::read_by(reader, skip_invalid) })
+    }
+
+    fn read_by(reader: LibraryReader<'static>, skip_invalid: bool) -> Entries {
+        Entries { reader, skip_invalid, report: ParseReport::default(), pieces: None, given: 0 }
+    }
+
+    fn of_piece(bytes: Vec<u8>) -> Option<Piece> {
+        let reader = formats::read_library(std::io::Cursor::new(bytes), "").ok();
+        let mut all = Entries::read_by(reader.filter(|it| it.format() == Format::Mgf)?, false);
+        let entries = all.by_ref().collect::<Result<_, _>>().ok()?;
+        let ParseReport { decoys, corrected_precursors, warnings, .. } = all.report();
+        warnings.is_empty().then_some(Piece { entries, decoys, corrected_precursors })
     }
 
     fn report(self) -> ParseReport {
+        if let Some(Pieces { decoys, corrected_precursors, .. }) = self.pieces {
+            return ParseReport { decoys, corrected_precursors, ..self.report };
+        }
         let warnings = self.reader.warnings().iter().map(ToString::to_string).collect();
         let remarks = self.reader.remarks();
         let (left_out, corrected_precursors) = (remarks.left_out(), remarks.corrected_precursors);
@@ -156,6 +189,24 @@ impl Iterator for Entries {
     type Item = Result<TracedEntry, DepositError>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        if let Some(pieces) = &mut self.pieces {
+            let next = pieces.next();
+            if next.is_some() || pieces.is_whole() {
+                return next.map(Ok);
+            }
+            (self.given, self.pieces) = (pieces.read, None);
+        }
+        loop {
+            match self.read_next()? {
+                Ok(traced) if traced.entry.index() < self.given => {}
+                next => return Some(next),
+            }
+        }
+    }
+}
+
+impl Entries {
+    fn read_next(&mut self) -> Option<Result<TracedEntry, DepositError>> {
         loop {
             let item = self.reader.next()?;
             let mut traced =
@@ -181,6 +232,79 @@ impl Iterator for Entries {
                     if self.report.problems.len() < MAX_PROBLEMS_LISTED {
                         self.report.problems.push(problem.to_string());
                     }
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Over three pieces, with `odd` before the entry at `place`.
+    fn library(place: usize, odd: &str, line_end: &str) -> Vec<u8> {
+        let entry = |nth: usize| {
+            let peaks = String::from_iter(
+                (0..40 + nth % 9).map(|it| format!("{}.5 {}\n", 200 + it, nth + 1)),
+            );
+            let (decoy, before) = (
+                ["", "DECOY=true\n"][usize::from(nth % 50 == 7)],
+                if nth == place { odd } else { "" },
+            );
+            format!(
+                "{before}BEGIN IONS\nPEPMASS=582.319\nCHARGE=2+\nSEQ=LVNELTEFAK\n{decoy}{peaks}END IONS\n"
+            )
+        };
+        String::from_iter((0..6000).map(entry)).replace('\n', line_end).into_bytes()
+    }
+
+    /// The entries, the report, and whether the pieces gave all of that.
+    fn read(bytes: &[u8], in_pieces: bool) -> (Vec<Option<TracedEntry>>, String, bool) {
+        let mut file = tempfile::tempfile().unwrap();
+        std::io::Write::write_all(&mut file, bytes).unwrap();
+        let reader = formats::read_library(std::io::Cursor::new(bytes.to_vec()), "a").unwrap();
+        let pieces =
+            in_pieces.then(|| Pieces::on_threads(3, file, bytes.len() as u64, Entries::of_piece));
+        let mut all = Entries { pieces: pieces.flatten(), ..Entries::read_by(reader, true) };
+        let (entries, is_whole) = (all.by_ref().map(Result::ok).collect(), all.pieces.is_some());
+        let ParseReport {
+            decoys, skipped, left_out, corrected_precursors, problems, warnings, ..
+        } = all.report();
+        (
+            entries,
+            format!("{:?}", (decoys, skipped, left_out, corrected_precursors, problems, warnings)),
+            is_whole,
+        )
+    }
+
+    #[test]
+    fn pieces_give_what_one_reader_gives() {
+        let without_charge = "BEGIN IONS\nPEPMASS=582.319\nSEQ=LVNELTEFAK\n200 1\nEND IONS\n";
+        let long = format!(
+            "BEGIN IONS\nPEPMASS=582.319\nCHARGE=2+\nSEQ=LVNELTEFAK\n{}200 1\nEND IONS\n",
+            "# long\n".repeat(200_000)
+        );
+        let odd = [
+            "",
+            "BEGIN IONS\nPEPMASS=582.9\nCHARGE=2+\nSEQ=LVNELTEFAK\n200 1\nEND IONS\n",
+            "BEGIN IONS\nPEPMASS=582.319\n",
+            "300 4\n",
+            "\0",
+            without_charge,
+            &long,
+        ];
+        for (nth, odd) in odd.into_iter().enumerate() {
+            for (place, line_end) in [(1, "\n"), (2500, "\r\n"), (5999, "\n")] {
+                let plain = library(place, odd, line_end);
+                let cut = &plain[..plain.len() - 12];
+                for (kind, bytes) in [&plain[..], &[b"CHARGE=2+\n", &plain[..]].concat(), cut]
+                    .into_iter()
+                    .enumerate()
+                {
+                    let (one, several) = (read(bytes, false), read(bytes, true));
+                    assert!((&one.0, &one.1) == (&several.0, &several.1), "{nth}, {place}, {kind}");
+                    assert!(nth > 0 || several.2 == (kind < 2), "the pieces are not used");
                 }
             }
         }

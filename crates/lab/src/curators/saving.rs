@@ -10,6 +10,7 @@ use super::context::CuratorApi;
 use super::error::DepositError;
 use super::known_files::{KnownFiles, Staged};
 use super::parse::{DepositRequest, ParseReport};
+use super::upload_progress::UploadFile;
 use super::{doubts, given_context};
 use crate::machine::{Finding, Receipt, UploadOutcome, UploadStep};
 use crate::storage::Storage;
@@ -18,6 +19,7 @@ use crate::storage::Storage;
 pub async fn save(
     api: &Arc<CuratorApi>,
     request: DepositRequest,
+    watched: Option<UploadFile>,
 ) -> Result<(DepositReceipt, bool), DepositError> {
     let request = Arc::new(request);
     let comparer = Comparer::new(api.clone(), request.clone());
@@ -26,6 +28,9 @@ pub async fn save(
     let (mut steps, outcome) = api.driver.upload(reader.request.upload.clone());
     while let Some((step, finding)) = steps.recv().await {
         let found = reader.take(step).await.map_err(|error| reader.failure = Some(error));
+        if let Ok(Finding::Staged(file) | Finding::Examined(_, Some(file))) = &found {
+            watched.iter().for_each(|it| _ = it.send_replace(Some(file.digest)));
+        }
         let _ = finding.send(found.unwrap_or(Finding::Failed));
     }
     match outcome.await? {
@@ -51,6 +56,7 @@ struct Reader {
 
 impl Reader {
     async fn take(&mut self, step: UploadStep) -> Result<Finding, DepositError> {
+        let is_new = matches!(step, UploadStep::Stage { .. });
         let (digest, staging): (_, Box<Work<Staged>>) = match step {
             UploadStep::Compare(all) => {
                 return self.comparer.compare(all).await.map(Finding::Compared);
@@ -87,6 +93,9 @@ impl Reader {
         };
         let Staged { manifest, report } = self.read(digest, staging).await?;
         self.report = Some(report);
+        if is_new {
+            self.comparer.note_staged((digest, manifest.provenance.entries));
+        }
         Ok(Finding::Staged(self.api.driver.storage().describe(digest, manifest)))
     }
 

@@ -268,24 +268,24 @@ impl Effects {
     async fn compare_scans(
         &self,
         digest: Digest,
-        ToCompare { held, withdrawn }: ToCompare,
+        all: ToCompare,
         progress: &impl ProgressSink,
     ) -> Result<Comparison, Refusal> {
         let unreadable = |error: Error| {
             tracing::warn!(%error, "cannot compare the scans of a file");
             Refusal::Unreadable
         };
-        let gathering = gather(&self.storage, &self.peers, withdrawn.clone(), true);
+        let gathering = gather(&self.storage, &self.peers, all.withdrawn.clone(), true);
         let Gathered { lacking, silent } = gathering.await.map_err(unreadable)?;
         if !lacking.is_empty() && !silent.is_empty() {
             return Err(Refusal::NoPeer);
         }
-        let files = Vec::from_iter(held.iter().map(|it| it.0).chain([digest]));
+        let files = Vec::from_iter(all.files().chain([digest]));
         let comparing = self.storage.blocking(move |disk| {
             let own = disk.library.spectrum_hashes(&digest)?.sorted();
             let from_log =
                 |it: &_| disk.library.spectrum_hashes(it).map(SpectrumHashes::into_sample);
-            disk.compare_scans(ToCompare { held, withdrawn }, from_log, (&own, &[]))
+            disk.compare_scans(all, from_log, (&own, &[]))
         });
         let found = comparing.await;
         let is_gone = |it: &Digest| !self.storage.library.holds(it);

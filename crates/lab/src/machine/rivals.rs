@@ -16,7 +16,7 @@ use super::refusal::Refusal;
 use super::services::Services;
 use super::submission::LedgerState;
 use super::turn::Turn;
-use super::upload_protocol::{Comparison, Sender, ToCompare};
+use super::upload_protocol::{Comparison, Sender};
 use super::verdict::{is_refilling, to_compare};
 
 /// For one file at a time.
@@ -48,13 +48,12 @@ impl RivalSearch {
         }
         let may_be_rival = may_be_rival(file, inventory);
         if self.latest != Some((file.digest, now)) {
-            let ToCompare { mut held, mut withdrawn } =
-                to_compare(Sender::Command, inventory).without_unnumbered();
-            held.retain(|it| may_be_rival(&it.0));
+            let mut all = to_compare(Sender::Command, inventory).without_unnumbered();
+            all.held.retain(|it| may_be_rival(&it.0));
             let marks = inventory.ledger().marks();
-            withdrawn.retain(|it| may_be_rival(it) && marks.has(Mark::Hashed(start_of(it))));
+            all.withdrawn.retain(|it| may_be_rival(it) && marks.has(Mark::Hashed(start_of(it))));
             (self.latest, self.found) = (Some((file.digest, now)), None);
-            turn.act(Action::CompareScans(file.digest, ToCompare { held, withdrawn }));
+            turn.act(Action::CompareScans(file.digest, all));
             return None;
         }
         let Comparison { held, withdrawn, .. } = match self.found.as_ref()? {

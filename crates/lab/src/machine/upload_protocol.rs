@@ -123,15 +123,21 @@ pub enum Link {
 /// What an upload must be compared with.
 #[derive(Clone, Debug, Default)]
 pub struct ToCompare {
-    /// Files in the log, with their provenance if they have a record.
-    pub held: Vec<(Digest, Option<Provenance>)>,
+    /// Recorded files in the log, in order of number.
+    pub held: Vec<library::ReadingKey>,
+    /// Files in the log that may still get a number.
+    pub unnumbered: Vec<Digest>,
     pub withdrawn: Vec<Digest>,
 }
 
 impl ToCompare {
-    pub fn without_unnumbered(mut self) -> ToCompare {
-        self.held.retain(|(_, recorded)| recorded.is_some());
-        self
+    pub fn without_unnumbered(self) -> ToCompare {
+        ToCompare { unnumbered: Vec::new(), ..self }
+    }
+
+    /// Those in the log.
+    pub fn files(&self) -> impl Iterator<Item = Digest> {
+        self.held.iter().map(|it| it.0).chain(self.unnumbered.iter().copied())
     }
 }
 

@@ -10,14 +10,12 @@ impl Storage {
     /// deposits whose hashes this node lacks.
     pub fn compare_scans(
         &self,
-        ToCompare { held, withdrawn }: ToCompare,
+        ToCompare { mut held, unnumbered, withdrawn }: ToCompare,
         from_log: impl Fn(&Digest) -> Result<SpectrumHashes, Error> + Sync,
         (own, of_run): (&SpectrumHashes, &[u64]),
     ) -> Result<Comparison, Error> {
-        let with_reading = |(digest, recorded): (Digest, Option<_>)| {
-            Some((digest, recorded.or_else(|| self.library.reading_of(&digest))?.entries))
-        };
-        let held = Vec::from_iter(held.into_iter().filter_map(with_reading));
+        let with_reading = |digest| Some((digest, self.library.reading_of(&digest)?.entries));
+        held.extend(unnumbered.into_iter().filter_map(with_reading));
         let held = self.held_index.compare(&held, from_log, own, of_run)?;
         let withdrawn = withdrawn.into_iter().filter(|it| self.withdrawn_hashes.has(it));
         let withdrawn = Vec::from_iter(withdrawn.map(|digest| (digest, None)));

@@ -35,7 +35,7 @@ impl CopyModel {
     pub fn compare(&self, file: &Digest, all: ToCompare) -> Comparison {
         let alike = |it: Digest| self.overlap(file, &it).then_some((it, Likeness::Scans));
         Comparison {
-            held: all.held.into_iter().filter_map(|it| alike(it.0)).collect(),
+            held: all.files().filter_map(alike).collect(),
             withdrawn: all.withdrawn.into_iter().filter_map(alike).collect(),
             ..Comparison::default()
         }

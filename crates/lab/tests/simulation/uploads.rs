@@ -86,7 +86,7 @@ impl World {
         let running = node.running.as_mut().unwrap();
         let model = running.uploads.get_mut(&id).unwrap();
         let recorded = running.machine.records().map(|it| it.digest);
-        model.lacked = recorded.filter(|it| all.held.iter().all(|held| held.0 != *it)).collect();
+        model.lacked = recorded.filter(|it| all.files().all(|held| held != *it)).collect();
         scans.compare(&model.upload.bytes, all)
     }
 }

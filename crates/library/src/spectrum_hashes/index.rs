@@ -46,6 +46,8 @@ pub struct HashIndex {
 struct Tables {
     all: Vec<Table>,
     covered: HashSet<ReadingKey>,
+    /// The latest call's deposits, all of which are covered. The next has nearly always the same first.
+    asked: Vec<ReadingKey>,
 }
 
 impl HashIndex {
@@ -78,7 +80,11 @@ impl HashIndex {
         let mut opened = self.tables.lock().unwrap();
         let mut attempt = || {
             let mut tables = opened.take().map_or_else(|| self.open(), Ok)?;
-            self.add_lacking(&mut tables, deposits, &read)?;
+            let same =
+                tables.asked.iter().zip(deposits).take_while(|(old, new)| old == new).count();
+            self.add_lacking(&mut tables, &deposits[same..], &read)?;
+            tables.asked.truncate(same);
+            tables.asked.extend_from_slice(&deposits[same..]);
             let mut found = HashMap::new();
             for table in &tables.all {
                 found.extend(or_removed(table, likenesses(table, &sought, own))?);

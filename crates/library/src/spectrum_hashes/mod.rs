@@ -8,6 +8,8 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
@@ -93,7 +95,8 @@ pub fn show_a_copy(shared: usize, among: usize) -> bool {
 /// Each with its kind. Neither the order of the peaks counts, nor a digit that a 32-bit float lacks.
 fn hashes_of(spectrum: &Spectrum, peptide: &str) -> [Option<(usize, u64)>; 3] {
     let bits = |(mz, height): (f64, f64)| [mz, height].map(|it| (it as f32).to_bits());
-    let mut peaks = Vec::from_iter(peaks_of(spectrum).map(bits));
+    let mut peaks = Vec::with_capacity(spectrum.mz.len());
+    peaks.extend(peaks_of(spectrum).map(bits));
     peaks.sort_unstable();
     let column = |at: usize| Vec::from_iter(peaks.iter().map(|peak| peak[at].to_le_bytes()));
     let mut hasher = blake3::Hasher::new();
@@ -133,14 +136,20 @@ pub fn coarse_hash(spectrum: &Spectrum) -> Option<u64> {
 
 /// The m/z and the height of each, the strongest first.
 fn strongest_peaks(spectrum: &Spectrum) -> Vec<(f64, f64)> {
-    let (mut peaks, mut chosen) = (Vec::from_iter(peaks_of(spectrum)), Vec::new());
-    let is_weaker =
-        |a: &&(f64, f64), b: &&(f64, f64)| a.1.total_cmp(&b.1).then(b.0.total_cmp(&a.0));
+    // It orders doubles as `total_cmp` does, and is its own inverse.
+    let ordered = |bits: i64| bits ^ ((bits >> 63) & i64::MAX);
+    // Of two equal peaks, the lighter comes first.
+    let key = |(mz, height): (f64, f64)| (height.to_bits(), Reverse(ordered(mz.to_bits() as i64)));
+    let mut peaks = Vec::with_capacity(spectrum.mz.len());
+    peaks.extend(peaks_of(spectrum).map(key));
+    let (mut peaks, mut chosen) = (BinaryHeap::from(peaks), Vec::with_capacity(STRONGEST_PEAKS));
     while chosen.len() < STRONGEST_PEAKS
-        && let Some(&peak) = peaks.iter().max_by(is_weaker)
+        && let Some((height, Reverse(mz))) = peaks.pop()
     {
-        chosen.push(peak);
-        peaks.retain(|other| (other.0 - peak.0).abs() > ISOTOPE_WINDOW);
+        let (mz, height) = (f64::from_bits(ordered(mz) as u64), f64::from_bits(height));
+        if chosen.iter().all(|other: &(f64, f64)| (other.0 - mz).abs() > ISOTOPE_WINDOW) {
+            chosen.push((mz, height));
+        }
     }
     chosen
 }

@@ -32,17 +32,20 @@ pub fn is_refilling(sender: Sender, inventory: &Inventory) -> bool {
 
 pub fn to_compare(sender: Sender, inventory: &Inventory) -> ToCompare {
     let ledger = inventory.ledger();
-    let (mut held, withdrawn) = (Vec::new(), ledger.withdrawn().iter().copied().collect());
+    let withdrawn = Vec::from_iter(ledger.withdrawn().iter().copied());
     if sender == Sender::Http {
-        return ToCompare { held, withdrawn };
+        return ToCompare { withdrawn, ..ToCompare::default() };
     }
-    for record in ledger.records_after(0).filter(|it| !ledger.is_withdrawn(&it.digest)) {
-        if inventory.holds(&record.digest) {
-            held.push((record.digest, Some(record.reading.provenance)));
-        }
-    }
-    held.extend(inventory.unnumbered.unsettled().map(|digest| (*digest, None)));
-    ToCompare { held, withdrawn }
+    // The log holds all others. Looking each record up would take most of a small deposit's time.
+    let doubtful = inventory.unsearchable().map(|it| it.0).chain(ledger.retired().iter().copied());
+    let is_absent = |it: &u32| ledger.record(*it).is_some_and(|it| !inventory.holds(&it.digest));
+    let gone = withdrawn.iter().filter_map(|it| ledger.number_of(it));
+    let mut left_out = vec![false; ledger.count() as usize + 1];
+    doubtful.filter(is_absent).chain(gone).for_each(|number| left_out[number as usize] = true);
+    let mut held = Vec::with_capacity(left_out.len());
+    let records = ledger.records_after(0).zip(&left_out[1..]).filter(|(_, is_out)| !**is_out);
+    held.extend(records.map(|(it, _)| (it.digest, it.reading.provenance.entries)));
+    ToCompare { held, unnumbered: inventory.unnumbered.unsettled().copied().collect(), withdrawn }
 }
 
 /// The upload would get this `digest`. `reread` is the deposit that it is known to replace.
