@@ -188,6 +188,7 @@ impl<M: Machine> Driver<M> {
         striped: StripedLink,
     ) -> anyhow::Result<()> {
         let (sender, receiver) = striped;
+        let version = sender.version();
         let child = self.add_child(&peer, sender);
         let hear = |received| {
             let Received::Frame(frame) = received else {
@@ -198,7 +199,7 @@ impl<M: Machine> Driver<M> {
                 self.notices.post(notice);
                 return Ok(());
             }
-            self.hear_child(child, wire::decode_up(&frame).collect::<Result<_, _>>()?);
+            self.hear_child(child, wire::decode_from_aggregator(&frame, version)?);
             Ok(())
         };
         let outcome = receiver.read(hear).await;

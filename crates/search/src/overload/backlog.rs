@@ -26,7 +26,7 @@ const DELAY_PER_LAG: f64 = 30.0;
 pub struct Backlog {
     /// In thousandths.
     delay: u16,
-    /// How late the pings are on the worst line below, in milliseconds. Wire version 16 sends 0.
+    /// How late the pings are on the worst line below, in milliseconds.
     line_lag: u16,
     /// How many labs it speaks for: those that have been asked lately.
     labs: u16,
@@ -51,6 +51,11 @@ impl Backlog {
 
     pub(crate) fn with_line_lag(self, lag: Duration) -> Backlog {
         Backlog { line_lag: lag.as_millis().try_into().unwrap_or(u16::MAX), ..self }
+    }
+
+    /// As read from a link of this `version`. Version 16 has a busy share in the place of the lag.
+    pub(crate) fn read_at(self, version: u16) -> Backlog {
+        if version > 16 { self } else { self.with_line_lag(Duration::ZERO) }
     }
 
     pub(crate) fn line_lag(self) -> Duration {

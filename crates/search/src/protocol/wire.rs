@@ -128,6 +128,15 @@ pub fn decode_up(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
     decode_within(frame, usize::MAX, Some(MAX_FRAME_BYTES))
 }
 
+/// All of a frame that has come over a link of this `version`.
+pub fn decode_from_aggregator(frame: &[u8], version: u16) -> Result<Vec<Up>, WireError> {
+    let read = |message| match message {
+        Up::Backlog(backlog) => Up::Backlog(backlog.read_at(version)),
+        other => other,
+    };
+    decode_up(frame).map(|message| message.map(read)).collect()
+}
+
 /// Like [`decode_up`], but gives up before a lab's lists have taken much memory.
 pub fn decode_from_lab(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
     decode_within(frame, MAX_LAB_FIELD_BYTES, None)
@@ -164,4 +173,21 @@ fn decode_within(
             (_, message) => message,
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Backlog;
+    use crate::tuning::ms;
+
+    #[test]
+    fn an_older_aggregators_busy_share_is_no_lag() {
+        let frame = encode_up(&[Up::Backlog(Backlog::default().with_line_lag(ms(700)))]);
+        let lag_at = |version| match decode_from_aggregator(&frame, version).unwrap()[..] {
+            [Up::Backlog(backlog)] => backlog.line_lag(),
+            _ => panic!("the frame has one backlog"),
+        };
+        assert_eq!((lag_at(16), lag_at(17)), (ms(0), ms(700)));
+    }
 }
