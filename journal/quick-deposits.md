@@ -45,7 +45,7 @@ In a lab of 15,000 deposits a file took 17 ms, all in a row, and half of the lab
 - **The command sends its next file when one has its number,** and does not wait for its publication and receipt. It asks by `GET /v1/uploads/NAME/number`.
 
 We did not simply send several at once. Their numbers would lose the files' order, and the directory commits only one of the uploads that were compared with the same ledger.
-So the floor is what precedes a number: a comparison, two syncs and one commit of the directory. It is about 5 ms on idle cores, and most of it is hand-overs between threads and processes.
+So the floor is what precedes a number: a comparison, two syncs and one commit of the directory. Our best rate was 207 a second, on ten idle cores, or 5 ms for those.
 
 These are files a second for each fifth of a command, with 10 spectra in a file.
 
@@ -57,6 +57,15 @@ These are files a second for each fifth of a command, with 10 spectra in a file.
 | 5ca3d3eb there | 1,500 | 120 to 132, 68 to 76, 39 to 80 |
 
 **So a steady 150 is not reached everywhere, and a small lab on that EPYC shows no gain.** Its first run was slower than before, with twice the lab's CPU for a file, and we have not traced that.
+To tell the two changes apart, both commands sent 200 files by turns to each lab, which had 15,000 deposits. These are seconds on five cores of the Xeon, whose disk other work shared.
+
+| | Earlier command | New command |
+|---|---|---|
+| Earlier lab | 3.6, 3.7, 3.8 | 3.4, 3.8, 3.7 |
+| New lab | 5.5, 4.0, 3.5 | 1.7, 2.4, and one run that was cut off |
+
+**So the cheaper list alone showed no gain there,** although the lab's CPU for a file had fallen from 17 to 8 ms in another pair of runs. The new lab also had the unidentified spectra's changes, and we have not found where its time goes.
+
 What still grows with the lab is the list of the index's deposits, which is made anew after each change, and the merging of its layers.
 
 ## The first command in a large lab
