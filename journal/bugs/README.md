@@ -30,11 +30,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-
-## Shown to have no fix
-
-| Id | What happened |
-|---|---|
+| W411 | [`--replace` drops labels in silence, and two messages mislead](W411-three-messages-mislead.md) |
+| W412 | [Under a flood of costly sightings, hardly any is finished](W412-flood-of-sightings-finishes-none.md) |
 
 ## Inherent limits
 
