@@ -817,3 +817,36 @@ A second reader, who wrote none of them, compared every test that lost a line be
 | The index's `exactness.rs` and `extremes.rs` | Half of the random queries have bars, and the damage has a stream of its own | As strict |
 | K21 in `bugs.toml` | An open bug became a limit | It never had a test |
 | `the_disk_of_one_aggregator_gives_a_revoked_lab_back`, just after | It waits until the leaf has saved a later revocation | As strict. The old wait was met before the lab's revocation had come, and the assertions are the same |
+
+## From the sightings to the quick deposits
+
+A second reader, who wrote none of them, compared every test, probe and checker that changed between 6bac8522 and eca6131e, by reading alone. No limit, deadline or range of seeds was eased.
+Those that are not listed only gained cases, moved with their code, or follow a new field or variant.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The lab simulation's schedules of replacements | They send [the real request](a-million-schedules.md) | Stricter. The workload has changed, so a seed now gives another schedule |
+| Its excuse for a withdrawn run's file that stays | It now also excuses that file's context | **Weaker,** and accepted: a context stays only with its file. The inherent limit had not said so, and now does |
+| Its excuse for a listed context that is gone everywhere | It compares whole versions, with their authors | **A little weaker,** and accepted. Another node's lower version of the same count no longer counts as a copy. It still needs a lost disk and a restore |
+| Its check that a withdrawn run stays gone | It ends for a run once the lab has reported that removal as lost | **Weaker,** and accepted. It needs a loss, and the lab is `damaged` until a curator decides. A removal that is reported and that nobody made now fails |
+| Its operator | It adopts nothing if that would double a run | **Weaker,** and accepted. The curators' API asks about that, outside the machine, and `an_adoption_doubles_no_scan_unless_it_goes_beside_it` tests it. No schedule tests that guard |
+| Its check that a reading gets its own receipt | It ignores which deposit the reading replaces | **A little weaker,** and accepted. The machine now chooses that link |
+| Its check of the 9 s of grace | It is skipped at a node that has had a notice | As strict for the older plans, which send none. **No schedule checks the grace after a notice** |
+| Its reads of the directory | Every other node is not told whether the lab was confirmed, as with a replica of 0.4.0 | New cases |
+| CON-4 in the promise check | It excuses the context of a deposit if a replacement of it went to a node of 0.4.0 and got no receipt, and the lab had such a node in the last 20 s | **Weaker,** and accepted. It is a fault of 0.4.0, and the check applies again once the lab is upgraded. Until then a withdrawn context can stay on a disk |
+| `old_records.py` | It takes only runs whose second replacement has a context too | The old one was wrong: it told the lab to inherit nothing, and expected an inheritance. A second replacement without a context is no longer tried there |
+| `planted.py` | It looks for a fit answer in all files, and not in six | As strict. Every breach must still be caught |
+| The promise check's deposits | Some end with unidentified spectra | Stricter. The old entries and their seeds are the same |
+| `displaced_file_revives_a_run` (W340) | Its scenes use a converted run, and a plain library must now be adopted beside a live copy | **Reversed for a library,** and accepted. The old scene contradicted F446's probe, which is unchanged. So a restore can double a library's scans, as a plain upload can. The scene with a withdrawal runs for both |
+| `archive_goes_in_by_one_command` (W410) | It expects two hidden notes | As strict. The same four files are required, and no other |
+| `a_bar_whose_hit_is_retired_or_lost_hides_nothing` | It sends no guesses, and counts the bars | Stricter. With guesses its batches had no bars |
+| The search simulation's replies | Every other link packs them into bits | As strict. Both forms are tried |
+| `families.rs` and `real_replicates` | Their sizes follow the least size of a family, now 384 | As strict. Both sides of the limit are tried |
+| `sightings_equal_brute_force`, and the damage to a log's blocks | They have unidentified spectra too | Stricter |
+| `an_adoption_that_is_refused_accepts_no_loss` | It waits for the deposit to be searched | The same assertion, and one more condition. It no longer shows that the command returns only once the deposit is listed |
+| `the_disk_of_one_aggregator_gives_a_revoked_lab_back`, and the four that are mended above | See above | Read again. As strict or stricter |
+| The files of `identify`'s folder | Three more | As strict |
+| `test_the_counts_of_another_era_hold_if_a_gateway_says_so`, and the page's run across a restore | A proxy answers in place of a patched method, and the page's engine is awaited | The same assertions |
+| `test_the_package_writes_the_commands_folder_and_has_its_tables` | It no longer compares `mergeable.jsonl.gz` byte for byte | **Weaker,** and the commit gives no reason. The next test merges the package's file with the command's, and compares the table |
+| `plant-bugs`: the overtaken withdrawal and the single inheritance; `switch-off-rules`: a path that is tried again | Their code changed | The same mistakes. They were not run |
+| The wire samples of level 16 | A backlog's `busy` is now `line_lag`, with the same bytes | **The test had been right.** The field's meaning had changed within a released level, so the busy share of an aggregator of 0.4.0 passed for a lag. `an_older_aggregators_busy_share_is_no_lag` comes with the fix |
