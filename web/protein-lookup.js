@@ -40,7 +40,7 @@ export async function lookUpProteins(request, { token, deadline_ms, where, signa
   // The engine splits what is too large, and asks again a lab that has too many forms for one reply.
   await withEngine({}, signal, async (ask) => {
     let step = await ask({ look_up: { sequences, deadline_ms: Math.max(deadline_ms, LEAST_DEADLINE_MS), where, context: true } });
-    for (; step.request; step.answers.forEach(take)) {
+    for (; step.request; JSON.parse(step.answers).forEach(take)) {
       onProgress(found.labs.size, sequences.length);
       const reply = await lookUpSequences(token, step.request, signal).then((Ok) => ({ Ok }), (error) => {
         if (error.status !== 413 && !error.problem?.fits) throw error;

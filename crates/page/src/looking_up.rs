@@ -58,7 +58,9 @@ impl Lookup {
             Poll::Ready(Err(error)) => Err(Failure::of_client(error)),
             _ => {
                 let Mailbox { request, finished, .. } = self.mailbox.take();
-                Ok(json!({"answers": finished, "request": request}))
+                // As text, since a `Value` sorts the fields, which the page's table shows in the command's order.
+                let answers = serde_json::to_string(&finished).expect("answers are plain data");
+                Ok(json!({"answers": answers, "request": request}))
             }
         }
     }
