@@ -3,6 +3,8 @@ The gateway is cut off before the last of four batches. The run ends with 300 sp
 while the fault lasts. The page now searches the three complete batches again, and throws their hits away. Nothing was withdrawn.
 With `control`, only the lab is cut off from the mesh. It needs playwright and Chromium."""
 import csv
+import gzip
+import json
 import shutil
 import sys
 
@@ -15,6 +17,14 @@ try:
     from playwright.sync_api import sync_playwright
 except ImportError:
     need("playwright is installed", False)
+
+
+def hold_the_last_batch(route):
+    """By its size, decoys included, since the page sends any batch again whose answer was late."""
+    if len(json.loads(gzip.decompress(route.request.post_data_buffer))["spectra"]) == 200:
+        return route.continue_()
+    seen.append(route)
+    return route.abort()
 
 
 def spectra_with_hits():
@@ -30,9 +40,9 @@ with staged("--labs", 2, "--network-faults") as mesh, sync_playwright() as drive
     (file := mesh.folder / "run.mgf").write_text("".join(mgf(peptide_number(n), TITLE=f"spectrum {n}") for n in range(350)))
     page, seen = driver.chromium.launch(executable_path=shutil.which("chromium")).new_page(), []
     page.goto(f"{mesh.layout['gateways'][0]}/#token={mesh.token(0)}")
-    page.route("**/v1/search", lambda it: seen.append(it) or (it.continue_() if len(seen) <= 3 else it.abort()))
+    page.route("**/v1/search", hold_the_last_batch)
     page.set_input_files("#file", file)
-    until("three batches are answered", lambda: page.wait_for_timeout(100) or len(seen) > 5)
+    until("three batches are answered", lambda: page.wait_for_timeout(100) or len(seen) > 2)
     lost = [mesh.node("lab-0000")] if "control" in sys.argv else mesh.nodes("gateway")[:1]
     cut_off(mesh, lost, [node for node in mesh.layout["nodes"] if node not in lost])
     until("the lab is missed", lambda: "lab-0000" in mesh.search([spectrum_of(peptide_number(0))])[1].get("coverage", {}).get("missing", ()))
