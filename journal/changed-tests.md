@@ -850,3 +850,4 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | `test_the_package_writes_the_commands_folder_and_has_its_tables` | It no longer compares `mergeable.jsonl.gz` byte for byte | **Weaker,** and the commit gives no reason. The next test merges the package's file with the command's, and compares the table |
 | `plant-bugs`: the overtaken withdrawal and the single inheritance; `switch-off-rules`: a path that is tried again | Their code changed | The same mistakes. They were not run |
 | The wire samples of level 16 | A backlog's `busy` is now `line_lag`, with the same bytes | **The test had been right.** The field's meaning had changed within a released level, so the busy share of an aggregator of 0.4.0 passed for a lag. `an_older_aggregators_busy_share_is_no_lag` comes with the fix |
+| The probe of U30 | It holds the last batch back by its size, and not by its place among the requests | As strict, by somebody who did not change it. A batch that the page has split would be held too, and the scene then fails to be staged |

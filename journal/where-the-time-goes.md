@@ -54,7 +54,7 @@ We ran two meshes of eight machines side by side, with the command above and see
 | e30c0db0, on the second mesh | 24%, 68% | 19%, 79% | 23%, 65% | 14%, 80% | 51%, 40% |
 | The labs' CPU for an admitted query, against 0.4.0's | 0.84 | 0.84 | 0.81 | 0.80 | 0.82 |
 | A query on the quicker half of the first mesh, µs | 11.5 | 11.9 | 12.2 | 10.1 | 13.2 |
-| Stolen there, and on its last machine | 7%, 19% | 10%, 34% | 7%, 19% | 7%, 12% | 8%, 38% |
+| Stolen there, and on the machine whose leaf took longest | 7%, 19% | 10%, 34% | 7%, 19% | 7%, 12% | 8%, 38% |
 
 Of 559 spectra checked in the second row, none was wrong. **The query was cheaper, and no more batches were good.** The floor gives the new code less than 2,000 labs would, since only seven labs find its bars.
 
@@ -73,3 +73,26 @@ What we tried on the second mesh, live and at 400 batches of 100, was lost in th
 - **Timing the machines first did not help here.** One that took 1.25 times as long as the quickest got four labs, and was then the least busy by far. Who is slow changes within a minute.
 - **The index has grown** from 3,727 to 3,906 MB a lab, and one machine had only 972 MiB left.
 - **We lost the second mesh's first run** to an authority that 0.4.0 had made. The mesh began at level 16, and its labs stayed out. That was a real bug, W342.
+
+## The same at eca6131e, with the meshes swapped
+
+[The evaluation](../docs/evaluation/full-size.md#eight-of-those-machines-with-this-release) has the good shares. The new code had no link-time optimisation, which is worth about 2%, and the machines were not timed first.
+
+**The cheaper query did not show.** An admitted query took the labs 0.90 to 1.05 of 0.4.0's CPU, step by step, where the comparison above gave 0.80 to 0.84. In the first mesh the hosts were calmer for 0.4.0, but in the second they were alike.
+So the first ratio may have been the hosts' doing, or a later change may cost on this processor. We have not found out which. Frames here have only about 700 to 1,300 queries, and the kernel was tuned on 3,200.
+
+| The first mesh, new code, at a mean of | 50 | 100 | 150 | 200 |
+|---|---|---|---|---|
+| Wait, median and 99th percentile, ms | 573, 877 | 639, 955 | 648, 958 | 701, 969 |
+| Refused | 0% | 17% | 53% | 61% |
+| The quicker half of the machines: a request's ms | 100 | 104 | 113 | 133 |
+| ... computing, in Linux, stolen, idle | 21, 9, 8, 62% | 30, 11, 6, 53% | 27, 10, 5, 58% | 29, 10, 6, 55% |
+| The last machine: a request's ms | 124 | 238 | 229 | 248 |
+| ... computing, in Linux, stolen, idle | 20, 12, 32, 36% | 30, 13, 41, 16% | 20, 10, 58, 12% | 26, 10, 52, 11% |
+
+Halfway through a last step at a mean of 50, a lab and four nodes were killed. The new code had 79% and 99.9% good there, and 0.4.0 had 81%. Its other run held a mean of 100, with 99.5%.
+
+### What stands in the way
+
+- **One machine in eight loses half of its time,** and the mesh then carries what that machine can, at a quarter to a third of its cores. Among 256 there is always such a machine. The target at a mean of 200 then allows a lab about 3 µs a query, and [a search that finds nothing](families.md) takes half of 0.4.0's time.
+- **That machine is never full.** It idles for 11 to 17% of the time in every step that fails, while the gateways refuse. And machines that never sleep lose next to nothing. So fewer sleeps, as with one pool of threads for all labs of a machine, are the next thing to try. No simulation of ours can judge that, since none reproduces the link between sleep and stolen time.

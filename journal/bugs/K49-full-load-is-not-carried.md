@@ -4,11 +4,11 @@ It was found by [our run at full size](../../docs/evaluation/full-size.md). It i
 
 ## How it shows
 
-At 400 batches a second over 40 billion spectra, 28 to 31% of the batches were good, where the goal is 99%. The run was not repeated on 0.3.0.
+At 400 batches a second over 40 billion spectra, 28 to 31% of the batches were good, where the goal is 99%. The run has not been repeated. Eight of its machines miss their share of the load too.
 
 ## Suspected cause
 
-The labs run out of CPU, and every batch needs every machine. 0.3.0 is 1.31 times as fast as 0.2.0, where twice is needed.
+The labs run out of CPU, and every batch needs every machine. [The journal](../where-the-time-goes.md#what-stands-in-the-way) has the measurements.
 
 ## Tests
 
