@@ -8,6 +8,7 @@ Every lab searches every query, so a lab's CPU for one query decides the target.
 
 Unless a figure says otherwise, it is from a virtual Zen 3 with AVX2, **on all 32 cores at once**. Copies of the index took turns in one process, on the same frames of 3,200, and their hits were compared.
 The library is a [mosaic](../docs/reference/bench-lab.md#with-the-thresholds-of-a-large-mesh) of 30 labs of 20 million in 256 cells, with the seed 1. 0.4.0 gets the thresholds of 32 labs, and the new code those of 64 and their bars.
+The ranges cover 808b24a0 and 47116529. The last commit, cdb75278, combines settings that had each been raced, and was not raced itself.
 Ratios within a run are good to about 0.02. Counts are callgrind's. The program is `race/` in 1ac7b0fe.
 
 ## What each step gains
@@ -79,6 +80,26 @@ The format's settings lie on a plateau. A *cost* here is the instructions, plus 
 
 - **"On all cores, count lines and not instructions."** Seven tenths of the time remain when every line is in the cache.
 - **"Settings that were tuned for weak thresholds are wrong for strong ones."** None moved the cost by over 1% in our favour.
+
+## In a mesh
+
+We wanted 1.5 times the peak of 0.4.0 with 128 labs at full density. **It is about 1.2, and in the worst run there was no gain.** bdb559a3 and 2d3a7ff4 took turns on the Zen 3, each time with a new mesh:
+
+```sh
+spectramesh bench mesh --labs 128 --spectra-per-lab 20000000 --mass-slice 0.05 --seed 7719 --find-max --batches-per-s 100 \
+    --warm-up 4 --step-seconds 6 --seconds 12 --check 50 --load-cores 2
+```
+
+| Batches a second: the highest that passed, and the lowest that failed | First turn | Second | Third |
+|---|---|---|---|
+| 0.4.0 | 84, 100 | 84, 100 | 84, 100 |
+| Now | 106, 112 | 84, 100 | 100, 106 |
+
+**We allowed each run only 270 s, which ended all six after four steps.** So these are steps of 6 s, no rate was proved in a longer run, and we have no figures of CPU.
+A run stops at a wrong answer, and none did. A step checks only 50 spectra against the oracle.
+
+All six failed steps of the new code had refusals, of 2 to 18%, and five of them had no batch that was answered and not good. Two of 0.4.0's three failed by late labs alone.
+So admission may set the new code's limit before its cores do. We did not trace that.
 
 ## What is left
 
