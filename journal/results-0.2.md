@@ -20,7 +20,7 @@ We ran 2,000 labs and 40 billion spectra twice, on 256 machines of 8 cores, at 4
 
 ## Are the answers right?
 
-[The promise check](promise-check.md) and [the last checks](last-checks.md) have the runs since the fixes, and [the known issues](../README.md#known-issues) the bugs that are open. All of these checks are the project's own. No outside party has audited or reviewed it.
+[The promise check](promise-check.md) and [the last checks](last-checks.md) have the runs since the fixes, and [the known issues](../docs/reference/known-issues.md) the bugs that are open. All of these checks are the project's own. No outside party has audited or reviewed it.
 
 | Check | Result | Version | Command |
 |---|---|---|---|

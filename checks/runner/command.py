@@ -38,6 +38,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--share", type=share_of, default="1/1", metavar="N/M", help="only the Nth of M shares of all that, for one of M machines")
     parser.add_argument("--note-costs", action="store_true", help="write what each probe took to costs.toml")
     parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the known issues and the journal, and follow all imports")
+    parser.add_argument("--write-known-issues", action="store_true", help="only write the page of known issues from bugs.toml")
     return parser.parse_args()
 
 
@@ -95,6 +96,9 @@ def check_jobs(extent: str | None) -> Iterator[Job]:
 
 def main() -> int | str:
     options, catalogue = parse(), Catalogue((PROBES / "bugs.toml").read_text())
+    if options.write_known_issues:
+        known_issues.write_page(catalogue.bugs, ROOT)
+        return 0
     if options.check:
         return "\n".join([*known_issues.disagreements(catalogue.bugs, ROOT), *catalogue.disagreements(), *broken_imports(ROOT / "checks")]) or 0
     runs = runs_of(choose(catalogue.probes(), options), options)[options.share]

@@ -2,7 +2,7 @@
 
 One page for each bug: how it showed, its cause, the fix, its tests and what it cost. The bugs from A1 to E15 were reproduced at 8bd944f, and those with an F were found while
 they were being fixed. Those with a later letter were found in 0.3.0 (124c1e1f). The ids have gaps, and code is named by its path under `crates/`, less `src/`.
-Most causes of open bugs come from reading, so confirm each before you mend it. [The known issues](../../README.md#known-issues) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
+Most causes of open bugs come from reading, so confirm each before you mend it. [The known issues](../../docs/reference/known-issues.md) say what a user would see of the open ones, and [the probes](../../checks/probes) stage them.
 
 ## Open
 

@@ -161,22 +161,31 @@ class Choosing(unittest.TestCase):
 
 class KnownIssues(unittest.TestCase):
     PAGE = "K1-it.md"
-    LINE, ROW = f"- It breaks ([K1, K2](journal/bugs/{PAGE})).\n", f"| K1, K2 | [It breaks]({PAGE}) |\n"
+    ROW = f"| K1, K2 | [It breaks]({PAGE}) |\n"
+    LINE = f"\n## Size\n\n- It breaks. ([K1, K2](../../journal/bugs/{PAGE}))\n"
 
-    def count(self, line=LINE, row=ROW, proof="", **entry):
+    def count(self, line=LINE, row=ROW, proof="", readme="", **entry):
         with tempfile.TemporaryDirectory() as scratch:
             (pages := Path(scratch, "journal/bugs")).mkdir(parents=True)
             (pages / self.PAGE).touch()
             (pages / "README.md").write_text(f"\n## Open\n{row}\n## Fixed\n| A1 | [It broke](A1-it.md) |\n")
             (limits := Path(scratch, known_issues.LIMITS)).parent.mkdir(parents=True)
             limits.write_text(proof)
-            Path(scratch, "README.md").write_text(f"\n## Known issues\n{line}")
-            return len([*known_issues.disagreements({"K1": {"open": True, "probes": ["it"]} | entry}, Path(scratch))])
+            Path(scratch, known_issues.PAGE).write_text(known_issues.HEAD + line)
+            Path(scratch, "README.md").write_text(f"It breaks. {readme}")
+            bug = {"open": True, "harm": "size", "symptom": "It breaks.", "probes": ["it"]} | entry
+            return len([*known_issues.disagreements({"K1": bug}, Path(scratch))])
 
     def test_the_three_lists_must_agree_on_every_id(self):
         self.assertEqual(self.count(), 0)
-        for change in ({"line": ""}, {"row": ""}, {"line": "", "row": ""}, {"line": self.LINE.replace(", K2", "")}, {"open": False}):
+        changes = [{"line": ""}, {"row": ""}, {"line": "", "row": ""}, {"line": self.LINE.replace(", K2", "")}, {"open": False}]
+        for change in [*changes, {"symptom": "It bends."}, {"line": "", "harm": "unheard of"}]:
             self.assertTrue(self.count(**change), change)
+
+    def test_the_readme_names_each_bug_that_loses_data_and_no_fixed_one(self):
+        grave = {"harm": "data", "line": self.LINE.replace("Size", known_issues.HARMS["data"])}
+        self.assertEqual([self.count(**grave), self.count(**grave, readme=f"[K1](journal/bugs/{self.PAGE})")], [1, 0])
+        self.assertEqual(self.count(line="", row="", open=False, readme=f"[K1](journal/bugs/{self.PAGE})"), 1)
 
     def test_a_limit_needs_its_proof(self):
         limit = {"line": "", "row": "", "open": False, "limit": True}
