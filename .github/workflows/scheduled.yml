@@ -27,6 +27,7 @@ jobs:
           - .ci/audit 1
           - .ci/audit 2
           - .ci/audit 3
+          - cargo test --workspace --locked --no-fail-fast
           - scripts/plant-bugs
           - scripts/switch-off-rules
     # The promise check needs 10 cores, and the audit 8 cores and 32 GB. On GitHub's ordinary four, their verdicts on timing may fail,

@@ -15,6 +15,8 @@ OTHERS = [] if "control" in sys.argv else [f"{role}-{nth}" for role in ("regiona
 sys.excepthook = lambda *error: unstaged(repr(error[1]))
 with founded(OperatedMesh) as mesh:
     mesh.join("hill"), mesh.deposit("hill", 1)
+    # It returns once the keepers have their seats. A backup from before that knows none, as removals.md says.
+    mesh.admin("raise-level")
     mesh.back_up(), copy_folder(mesh.folder / "hill", mesh.folder / "backup/hill")
     need("the lab leaves", mesh.at_lab("hill", "/v1/membership", method="DELETE")[0] == 200)
     time.sleep(5)

@@ -5,6 +5,7 @@ use spectra::{Provenance, Revision};
 
 use super::*;
 use crate::protocol::Request;
+use crate::storage::through_snapshot;
 use crate::{NewResearcher, Reading, Restoration, SealedName, token_hash};
 
 fn with_labs(count: u32) -> State {
@@ -121,11 +122,7 @@ proptest! {
             prop_assert!(lab.deposits <= recorded);
             prop_assert!(lab.retired.iter().all(|number| (1..=recorded).contains(number)));
         }
-        let mut copy: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
-        copy.rebuild_lookups();
-        // A snapshot has these after the state.
-        (copy.starts, copy.bars) = (state.starts.clone(), state.bars.clone());
-        prop_assert_eq!(copy, state);
+        prop_assert_eq!(through_snapshot(&state), state);
     }
 }
 
