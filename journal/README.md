@@ -172,6 +172,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [earlier-large-runs.md](earlier-large-runs.md) | The first runs at full size and on a real network, and 128 labs on 16 machines |
 | [changes-0.2.md](changes-0.2.md) | Every change of release 0.2.0, and the versions of its formats |
 | [changes-0.3.md](changes-0.3.md) | The same for release 0.3.0 |
+| [figures-before-0.5.md](figures-before-0.5.md) | The comparisons of earlier releases that the evaluation used to have |
 | [changes-0.4.md](changes-0.4.md) | The same for release 0.4.0 |
 | [overload-runs-0.2.md](overload-runs-0.2.md) | Meshes beyond their limit and with slow nodes, before 0.2.0 |
 | [scale.md](scale.md) | Runs on up to 128 machines, with their commands |

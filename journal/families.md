@@ -4,7 +4,7 @@
 
 Every lab searches every query, so a lab's CPU for one query decides the target. We wanted a standard query to take 0.6 of 0.4.0's time with AVX2, and a popular one 0.4, in at most 195 bytes a spectrum.
 
-**Both goals are missed.** A standard query takes 0.87 to 0.90, and a popular one 0.60 to 0.70. [The kernel's page](../docs/design/kernel.md#figures) has today's figures.
+**Both goals are missed.** A standard query takes 0.87 to 0.90, and a popular one 0.60 to 0.70. [The kernel's page](../docs/evaluation/one-lab.md) has today's figures.
 
 Unless a figure says otherwise, it is from a virtual Zen 3 with AVX2, **on all 32 cores at once**. Copies of the index took turns in one process, on the same frames of 3,200, and their hits were compared.
 The library is a [mosaic](../docs/reference/bench-lab.md#with-the-thresholds-of-a-large-mesh) of 30 labs of 20 million in 256 cells, with the seed 1. 0.4.0 gets the thresholds of 32 labs, and the new code those of 64 and their bars.

@@ -7,7 +7,7 @@ and each loop had come out at twice its sketch. So we kept the format, read the 
 since 32 labs of 6 million give each other thresholds of only 0.10 to 0.14.
 
 **We reached 0.77 on a Zen 3, 0.76 on a Zen 5 with AVX2, and 0.81 with AVX-512. Both goals are missed again.** In the same runs, the kernel that we began with took 0.88, 0.81 and 0.86.
-The format and its 186 bytes are unchanged. [The kernel's page](../docs/design/kernel.md#figures) has the final figures, which are for another lab than the one that we tuned on.
+The format and its 186 bytes are unchanged. [The kernel's page](../docs/evaluation/one-lab.md) has the final figures, which are for another lab than the one that we tuned on.
 
 Three kernels took turns in one process: 0.2.0's, the one that we began with, and the new one, whose every hit was compared with 0.2.0's. The program is `race/` in 5e062208. It needs
 `crates/index` of 6bc15142 copied to `race/mid`, under the name `mid`. A *point* is a hundredth of 0.2.0's time. *Full* is every fifth range of 2 m/z of a lab of 20 million, with the

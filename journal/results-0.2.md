@@ -69,7 +69,7 @@ The first run of 76c8faa reached its time limit before the last four rows. The h
 The row with arrivals is from a noisy machine of 8 cores, where the merges of one run went on beside the next. Its lab had taken 1,000 deposits one by one
 (`--seed 2411 --deposit-size 1000 --grown-by 1000 --arrivals 24`). **Merging those deposits took 162 s against 117,** in one run each. `--deposit-rate` does not count merges.
 
-[The kernel's page](../docs/design/kernel.md#figures) has other options and processors, and [the sizing guide](../docs/guide/sizing.md) has other sizes.
+[The kernel's page](../docs/evaluation/one-lab.md) has other options and processors, and [the sizing guide](../docs/guide/sizing.md) has other sizes.
 
 ## A mesh on one machine
 
