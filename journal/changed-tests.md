@@ -851,3 +851,13 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | `plant-bugs`: the overtaken withdrawal and the single inheritance; `switch-off-rules`: a path that is tried again | Their code changed | The same mistakes. They were not run |
 | The wire samples of level 16 | A backlog's `busy` is now `line_lag`, with the same bytes | **The test had been right.** The field's meaning had changed within a released level, so the busy share of an aggregator of 0.4.0 passed for a lag. `an_older_aggregators_busy_share_is_no_lag` comes with the fix |
 | The probe of U30 | It holds the last batch back by its size, and not by its place among the requests | As strict, by somebody who did not change it. A batch that the page has split would be held too, and the scene then fails to be staged |
+
+## Before the release of 0.5.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_the_package_writes_the_commands_folder_and_has_its_tables` | It compares `mergeable.jsonl.gz` again, unpacked | Stricter than before this change |
+| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It imitated a snapshot, left the settlements out, and so failed on a new seed. It now writes and reads a real one | AWAITS A READER |
+| `departed_lab_gives_a_receipt` | It waits for the keepers' seats before its backup. It failed once in a crowded run, and in none of 96 repeats. We infer, and did not see, that its backup came before the first panel | AWAITS A READER |
+| The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | AWAITS A READER |
+| The runner's tests of the known issues | They follow the generated page | AWAITS A READER |

@@ -156,6 +156,9 @@ def test_24_merged_results_equal_one_joint_run(study, parts, tmp_path):
     for merged in (tmp_path / "all", tmp_path / "twice"):
         assert sorted(os.listdir(merged)) == names
         assert [it for it in names if (merged / it).read_bytes() != Path("joint", it).read_bytes() and it != "mergeable.jsonl.gz"] == []
+    ours, commands = (gzip.decompress(Path(folder, "mergeable.jsonl.gz").read_bytes()).splitlines() for folder in (tmp_path, "joint"))
+    assert ours[1:] == commands[1:] != []
+    assert json.loads(ours[0]) == json.loads(commands[0])
 
 
 def test_one_look_up_serves_a_whole_merge(study, parts, tmp_path):
@@ -321,6 +324,9 @@ def assert_is_the_commands(frame, name):
 def test_the_package_writes_the_commands_folder_and_has_its_tables(client, tmp_path):
     found = client.identify(FILES, fasta="virus.fasta", background="human.fasta", output=tmp_path, parquet=True, deadline_ms=PATIENT)
     assert [it for it in os.listdir("joint") if (tmp_path / it).read_bytes() != Path("joint", it).read_bytes() and it != "mergeable.jsonl.gz"] == []
+    ours, commands = (gzip.decompress(Path(folder, "mergeable.jsonl.gz").read_bytes()).splitlines() for folder in (tmp_path, "joint"))
+    assert ours[1:] == commands[1:] != []
+    assert json.loads(ours[0]) == json.loads(commands[0])
     found = pickle.loads(pickle.dumps(found))
     for name, frame in {"samples": found.samples, "proteins": found.proteins, "peptides": found.study.peptides}.items():
         assert_is_the_commands(frame, name)
