@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{QuerySpectrum, SearchAnswer, SearchRequest, SightingsAnswer};
+use api::{Problem, QuerySpectrum, SearchAnswer, SearchRequest, SightingsAnswer};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use spectra::Spectrum;
@@ -71,6 +71,13 @@ impl Request {
     pub fn answer_in(&self, reply: &Reply) -> Result<SearchAnswer, AttemptError> {
         let (url, deadline) = (&self.attempt.url, self.options.deadline());
         let answer: SearchAnswer = match self.options.is_for_sightings() {
+            true if lacks_endpoint(reply) => {
+                let detail = format!(
+                    "the gateway at {url} knows no sightings, which need release 0.5; ask the \
+                     mesh's administrator to upgrade it, or name another with --url"
+                );
+                return Err(AttemptError::Final(Problem::not_found(detail).into()));
+            }
             true => reply.read_by::<SightingsAnswer>(url, deadline)?.into(),
             false => reply.read_by(url, deadline)?,
         };
@@ -80,6 +87,12 @@ impl Request {
         }
         Ok(answer)
     }
+}
+
+/// Whether a gateway has said so itself. Any other server's 404 means a wrong address.
+fn lacks_endpoint(reply: &Reply) -> bool {
+    let is_of_path = |it: Problem| it.detail.starts_with("there is no such path");
+    reply.status == 404 && serde_json::from_slice(&reply.body).is_ok_and(is_of_path)
 }
 
 /// Leaves only what the score reads. A faulty spectrum stays whole, for the gateway to explain.

@@ -23,8 +23,13 @@ const WAIT_FOR_INDEX: Duration = Duration::from_secs(10);
 /// That is enough for a deposit of half a million spectra.
 const WAIT_FOR_KEEPING: Duration = Duration::from_secs(3);
 
-/// Those of an upload's entries, and those that its sender has made of its run.
-type Hashes = (SpectrumHashes, Vec<u64>);
+struct Hashes {
+    /// Those of the upload's entries.
+    own: SpectrumHashes,
+    /// Those that its sender has made of its run.
+    of_run: Vec<u64>,
+    has_labels: bool,
+}
 
 /// It reads the upload once, however often that is judged.
 pub struct Comparer {
@@ -33,11 +38,12 @@ pub struct Comparer {
     hashes: Option<Arc<Hashes>>,
     /// Those of the last [`Comparison`].
     pub whole_runs: Vec<Digest>,
+    pub labelled: Vec<Digest>,
 }
 
 impl Comparer {
     pub fn new(api: Arc<CuratorApi>, request: Arc<DepositRequest>) -> Comparer {
-        Comparer { api, request, hashes: None, whole_runs: Vec::new() }
+        Comparer { api, request, hashes: None, whole_runs: Vec::new(), labelled: Vec::new() }
     }
 
     pub async fn compare(
@@ -60,7 +66,7 @@ impl Comparer {
         let (hashes, request) = (self.hashes(true).await?, self.request.clone());
         let from_log = sample_reader(driver);
         let looking = storage.blocking(move |disk| {
-            let (own, of_run) = &*hashes;
+            let Hashes { own, of_run, has_labels } = &*hashes;
             let Comparison { held, withdrawn, .. } = disk.compare_scans(
                 ToCompare { held, unnumbered, withdrawn },
                 from_log,
@@ -70,11 +76,14 @@ impl Comparer {
             namesakes.retain(|digest| is_namesake(disk, &request, digest));
             let mut whole_runs = Vec::from_iter(held.keys().copied());
             whole_runs.retain(|it| request.keeps_unidentified || disk.library.has_unidentified(it));
+            let mut labelled = Vec::from_iter(held.keys().copied());
+            labelled.retain(|it| !has_labels && disk.library.has_identified(it));
             Ok::<_, library::Error>(Comparison {
                 held,
                 withdrawn,
                 namesakes,
                 whole_runs,
+                labelled,
                 ..comparison
             })
         });
@@ -83,7 +92,10 @@ impl Comparer {
         loop {
             match timeout(WAIT_FOR_INDEX, &mut looking).await {
                 Ok(comparison) => {
-                    return Ok(comparison.inspect(|it| self.whole_runs.clone_from(&it.whole_runs))?);
+                    let comparison = comparison?;
+                    self.whole_runs.clone_from(&comparison.whole_runs);
+                    self.labelled.clone_from(&comparison.labelled);
+                    return Ok(comparison);
                 }
                 Err(_) => match storage.held_index.lacking() + storage.withdrawn_index.lacking() {
                     0 => {}
@@ -102,7 +114,7 @@ impl Comparer {
         };
         let storage = self.api.driver.storage().clone();
         let add = move |disk: &Storage| {
-            let sample = |_: &_| Ok(hashes.0.clone().into_sample());
+            let sample = |_: &_| Ok(hashes.own.clone().into_sample());
             // After a failure, the next comparison adds it.
             let _ = disk.held_index.compare(&[file], sample, &SpectrumHashes::default(), &[]);
         };
@@ -115,7 +127,7 @@ impl Comparer {
         if storage.withdrawn_hashes.has(&digest) || storage.library.holds(&digest) {
             return Ok(());
         }
-        let sample = self.hashes(false).await?.0.clone().into_sample();
+        let sample = self.hashes(false).await?.own.clone().into_sample();
         if !sample.is_empty() {
             storage.blocking(move |disk| disk.withdrawn_hashes.keep(&digest, &sample)).await?;
         }
@@ -191,23 +203,27 @@ fn hashes_of(
     request: &DepositRequest,
     may_be_saved: bool,
 ) -> Result<Hashes, DepositError> {
-    let (mut own, mut bytes) = (SpectrumHashes::default(), Vec::new());
+    let (mut own, mut bytes, mut has_labels) = (SpectrumHashes::default(), Vec::new(), false);
+    let mut note = |own: &mut SpectrumHashes, entry: &spectra::DepositEntry| {
+        has_labels |= entry.identified().is_some();
+        own.push(entry);
+    };
     // Most uploads are saved, so a large one is parsed only once. Any fault is left to its staging.
     let Upload { bytes: digest, sources, answer, .. } = &request.upload;
     let deposit = (sources.unwrap_or(*digest), None);
     let is_worth_it = may_be_saved && request.is_large() && answer.replace.is_none();
-    let draft = is_worth_it.then(|| Staged::draft(disk, request, deposit, |it| own.push(it)));
+    let draft = is_worth_it.then(|| Staged::draft(disk, request, deposit, |it| note(&mut own, it)));
     if let Some(Ok(draft)) = draft {
         *request.draft.lock() = Some(draft);
     } else {
         own = SpectrumHashes::default();
-        parse::survey(request, |entry| own.push(entry))?;
+        parse::survey(request, |entry| note(&mut own, entry))?;
     }
     if let Some(file) = &request.marks {
         file.read().and_then(|mut it| it.read_to_end(&mut bytes)).map_err(library::Error::from)?;
     }
     let of_run = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-    Ok((own.sorted(), of_run.collect()))
+    Ok(Hashes { own: own.sorted(), of_run: of_run.collect(), has_labels })
 }
 
 fn is_namesake(disk: &Storage, request: &DepositRequest, digest: &Digest) -> bool {

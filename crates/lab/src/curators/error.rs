@@ -93,6 +93,12 @@ pub enum DepositError {
     )]
     Overtaken(u32),
     #[error(
+        "deposit {0} has this run's identified spectra, and these files have none, so nothing was \
+         replaced or deposited. To keep its labels, add its table with --identifications. To take \
+         them out of all searches, add --replace={0} (replace={0})"
+    )]
+    DropsLabels(u32),
+    #[error(
         "this command is of release 0.3.0 or earlier, and may only restore a lost deposit. Nothing \
          was changed: install the newest `spectramesh`, and repeat it"
     )]
@@ -128,6 +134,7 @@ impl From<Objection> for DepositError {
             Objection::OtherDeposit { own, named } => DepositError::OtherDeposit { own, named },
             Objection::Withdrawn(number) => DepositError::Withdrawn(number),
             Objection::Overtaken(number) => DepositError::Overtaken(number),
+            Objection::DropsLabels(number) => DepositError::DropsLabels(number),
             Objection::AfterAnother => DepositError::AfterAnother,
             Objection::MayBeWithdrawn => DepositError::MayBeWithdrawn,
             Objection::OldOneKept(number) => DepositError::OldOneKept(number),
@@ -154,6 +161,7 @@ impl From<DepositError> for Problem {
             | DepositError::OtherDeposit { .. }
             | DepositError::MayBeWithdrawn
             | DepositError::Overtaken(_)
+            | DepositError::DropsLabels(_)
             | DepositError::OldOneKept(_)
             | DepositError::Replaced { .. }
             | DepositError::Unrestorable { .. }

@@ -137,9 +137,19 @@ impl Reader {
                 "nothing was replaced, since {why}. To take another deposit back, run `spectramesh withdraw`"
             ));
         }
-        let dropped = self.comparer.whole_runs.iter().any(|it| {
+        let is_replaced = |it: &library::Digest| {
             self.api.driver.query(|machine| machine.replacement_of(*it)) == Some(saved.number)
-        });
+        };
+        let labelled = saved.replaced.filter(|_| self.comparer.labelled.iter().any(is_replaced));
+        warnings.extend(labelled.map(|old| {
+            format!(
+                "deposit {old} had identified spectra, and this one has none, so searches no longer \
+                 find the run. To bring them back, deposit it with --identifications and with \
+                 --replace={} --revive {old}",
+                saved.number
+            )
+        }));
+        let dropped = self.comparer.whole_runs.iter().any(is_replaced);
         warnings.extend((dropped && !self.request.keeps_unidentified).then(|| {
             "the deposit that it replaces had unidentified spectra, and this one has none. To keep \
              them, repeat the command with --keep-unidentified (unidentified=keep)"

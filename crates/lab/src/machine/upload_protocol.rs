@@ -151,6 +151,8 @@ pub struct Comparison {
     pub namesakes: Vec<Digest>,
     /// Those of the held that have unidentified spectra, or all if the upload keeps its own.
     pub whole_runs: Vec<Digest>,
+    /// Those of the held that have identified spectra, if the upload has none.
+    pub labelled: Vec<Digest>,
     /// Withdrawn deposits whose hashes no node has.
     pub without_hashes: Vec<Digest>,
     /// A curator wants no more questions about these.
@@ -211,6 +213,8 @@ pub enum Objection {
     AfterAnother,
     /// That deposit may be a later reading than the upload.
     Overtaken(u32),
+    /// That deposit has identified spectra and the upload has none, so only its number replaces it.
+    DropsLabels(u32),
     MayBeWithdrawn,
     /// It is saved, but that deposit was kept meanwhile.
     OldOneKept(u32),

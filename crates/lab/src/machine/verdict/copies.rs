@@ -3,6 +3,7 @@
 //! - No scan of a withdrawn deposit is saved, unless the upload revives that or is a later reading of it.
 //! - A curator's command saves no scan of a live deposit, unless it replaces that or goes beside it.
 //! - A deposit is replaced only by an upload that has some of its scans, or names its digest.
+//! - A run loses all its labels only to an upload that names its number.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,6 +71,12 @@ pub fn judge_copies(
         (None, Some(Replace::Known)) => old_conversion,
         (reread, _) => reread,
     };
+    let losing = replaced.filter(|it| comparison.labelled.contains(it));
+    if let (Some(old), Some(Replace::Known)) =
+        (losing.and_then(|it| judge.record(&it)), answer.replace)
+    {
+        return Verdict::Refuse(Objection::DropsLabels(old.number));
+    }
     let chain = replaced.map(|it| judge.first_reading(it));
     let is_reread_live = reread
         .filter(|it| successor(it) == digest)

@@ -6,10 +6,14 @@ use std::process::ExitCode;
 
 use api::DepositList;
 use client::report::printable;
+use time::OffsetDateTime;
 
 use super::folder::Folder;
 use super::pairing::{self, Step};
+use super::rule::{self, Verdict};
+use super::state::Memory;
 use super::tools::{Job, Tool, Tools};
+use super::{note_names, sending};
 use crate::depositor::Selection;
 use crate::output::say;
 
@@ -19,6 +23,7 @@ struct Totals {
     spectra: u64,
     unidentified: u64,
     known: u64,
+    held: u64,
     refused: u64,
 }
 
@@ -27,7 +32,15 @@ pub fn report(
     tools: &mut Tools,
     selection: &Selection,
     list: &DepositList,
+    mut memory: Memory,
 ) -> ExitCode {
+    note_names(folder, &mut memory);
+    memory.note_list(list, OffsetDateTime::now_utc().unix_timestamp());
+    // Only the lab can compare a file's scans with those of its deposits, and it needs the file.
+    let doubt = match memory.withdrawn.is_empty() {
+        true => "",
+        false => ", unless the lab finds its scans in a withdrawn deposit",
+    };
     let mut plan = pairing::plan(&folder.files, &HashMap::new(), folder.rules());
     let (mut jobs, mut totals) = (tools.take_jobs(&mut plan, folder), Totals::default());
     let tell = |file: &Path, news: &str| say(printable(&format!("{} {news}", file.display())));
@@ -40,19 +53,28 @@ pub fn report(
             }
         };
         let mut judge = || {
-            let prepared =
-                selection.prepare(&candidate.spectra, candidate.identifications.as_deref())?;
-            let digest = prepared.digest()?;
-            if let Some(known) = list.deposits.iter().find(|it| it.digest == digest) {
+            let (offer, _, prepared) = sending::read(candidate, selection)?.note_in(&mut memory);
+            let known = list.deposits.iter().find(|it| it.digest == offer.digest);
+            let left = match (known, rule::judge(&offer, &memory, list)) {
+                (Some(it), _) if it.retired => Some(format!("was deposit {} already", it.deposit)),
+                (Some(it), _) => Some(format!("is deposit {} already", it.deposit)),
+                (_, Verdict::Saved(number)) => Some(format!("is deposit {number} already")),
+                (_, Verdict::Withdrawn) => Some("would be left: its deposit was withdrawn".into()),
+                (_, Verdict::Hold(_, reason)) => {
+                    totals.held += 1;
+                    return Ok(format!("would be held for `lab approve`: {reason}"));
+                }
+                (_, Verdict::Send | Verdict::AddLabels) => None,
+            };
+            if let Some(news) = left {
                 totals.known += 1;
-                let was = if known.retired { "was" } else { "is" };
-                return Ok(format!("{was} deposit {} already", known.deposit));
+                return Ok(news);
             }
             let (spectra, unidentified) = prepared.count()?;
             totals.deposits += 1;
             totals.spectra += spectra;
             totals.unidentified += unidentified;
-            anyhow::Ok(format!("would be deposited, with {}", counts(spectra, unidentified)))
+            anyhow::Ok(format!("would be deposited, with {}{doubt}", counts(spectra, unidentified)))
         };
         let news = judge().inspect_err(|_| totals.refused += 1);
         tell(
@@ -72,10 +94,10 @@ pub fn report(
             if *tool == Tool::Convert { "would be converted" } else { "would be searched" },
         );
     }
-    let Totals { deposits, spectra, unidentified, known, refused } = totals;
+    let Totals { deposits, spectra, unidentified, known, held, refused } = totals;
     say(format_args!(
         "{deposits} deposits would be made, with {}, unless the lab finds copies among them. {known} are \
-         known to it, and {refused} would be refused. {} files must be converted or searched first.",
+         known to it, {held} would be held, and {refused} would be refused. {} files must be converted or searched first.",
         counts(spectra, unidentified),
         jobs.len()
     ));

@@ -105,11 +105,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .with_context(|| format!("cannot read {}", path.display()))
     };
     look(&mut folder)?;
+    let state = state.unwrap_or_else(|| path.join(format!("{FILE_PREFIX}{name}")));
     if dry_run {
-        return Ok(dry_run::report(&folder, &mut tools, &selection, &list));
+        return Ok(dry_run::report(&folder, &mut tools, &selection, &list, State::peek(&state)?));
     }
     drop(list);
-    let state = state.unwrap_or_else(|| path.join(format!("{FILE_PREFIX}{name}")));
     let (questions, state) = (Questions::open(&state)?, State::open(state)?);
     questions.save_held()?;
     say(format_args!("Watching {} for {name}. Stop with Ctrl-C.", path.display()));
@@ -176,6 +176,12 @@ async fn await_lab(lab: &Lab) -> Result<DepositList, client::Error> {
     }
 }
 
+/// Links each file to its run's name, and says whether any of that was news.
+fn note_names(folder: &Folder, memory: &mut state::Memory) -> bool {
+    let runs = folder.files.iter().filter(|(_, file)| matches!(file.content, Content::Spectra(_)));
+    runs.filter(|(path, file)| memory.link(&file.digest, &digest_of(&run_of(path)))).count() > 0
+}
+
 struct Watcher {
     runtime: Runtime,
     lab: Lab,
@@ -202,13 +208,7 @@ struct Watcher {
 impl Watcher {
     /// Of the names that files have now, of the lab's withdrawals and of the curator's answers.
     fn take_note(&mut self, folder: &Folder) -> anyhow::Result<()> {
-        let mut has_news = false;
-        for (path, file) in &folder.files {
-            if matches!(file.content, Content::Spectra(_)) {
-                has_news |= self.state.memory.link(&file.digest, &digest_of(&run_of(path)));
-            }
-        }
-        if has_news {
+        if note_names(folder, &mut self.state.memory) {
             self.state.sync()?;
         }
         let hasty = self.lab.without_retries();

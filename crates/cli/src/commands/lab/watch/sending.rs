@@ -14,7 +14,7 @@ use super::pairing::Candidate;
 use super::questions::{Answer, Doubt, Questions, Risk, name_of};
 use super::rule::{Offer, Verdict, judge, weigh};
 use super::sheet::Sheet;
-use super::state::State;
+use super::state::{Memory, State};
 use crate::depositor::{Prepared, Selection, blames_the_file, is_of_disk, question};
 
 /// At the files and the answers, while a file is being sent.
@@ -57,9 +57,7 @@ pub async fn deposit(
     let Some(read) = read.filter(|_| is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (offer, marks, peaks, prepared) = read?;
-    state.memory.note_peaks(&candidate.contents[0], peaks);
-    marks.iter().for_each(|mark| _ = state.memory.link(&offer.digest, mark));
+    let (offer, marks, prepared) = read?.note_in(&mut state.memory);
     let list = hear_lab(lab, state).await.map_err(Failure::Passing)?;
     if let Some(reason) = list.refuses_unidentified.as_ref().filter(|_| selection.keep_unidentified)
     {
@@ -166,11 +164,27 @@ pub async fn hear_lab(lab: &Lab, state: &mut State) -> anyhow::Result<DepositLis
     Ok(list)
 }
 
+/// A candidate as it would be sent.
+pub struct Read {
+    offer: Offer,
+    /// That of the run's content, and that of its files together.
+    marks: [Digest; 2],
+    peaks: Fingerprint,
+    prepared: Prepared,
+}
+
+impl Read {
+    /// After this, the offer can be [judged](judge).
+    pub fn note_in(self, memory: &mut Memory) -> (Offer, [Digest; 2], Prepared) {
+        let Read { offer, marks, peaks, prepared } = self;
+        memory.note_peaks(&marks[0], peaks);
+        marks.iter().for_each(|mark| _ = memory.link(&offer.digest, mark));
+        (offer, marks, prepared)
+    }
+}
+
 /// Nothing is read from the folder after this, however long the lab makes the upload wait.
-fn read(
-    candidate: &Candidate,
-    selection: &Selection,
-) -> anyhow::Result<(Offer, [Digest; 2], Fingerprint, Prepared)> {
+pub fn read(candidate: &Candidate, selection: &Selection) -> anyhow::Result<Read> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
     let mut prepared = selection.prepare(spectra, table)?;
     prepared.only_new = true;
@@ -192,7 +206,7 @@ fn read(
     let adds_labels = selection.keep_unidentified && table.is_some();
     let unlabelled = adds_labels.then(|| marks::of_files(content, None));
     let offer = Offer { digest: prepared.digest()?, files, unlabelled };
-    Ok((offer, marks, Fingerprint::of(spectra)?, prepared))
+    Ok(Read { offer, marks, peaks: Fingerprint::of(spectra)?, prepared })
 }
 
 #[cfg(test)]

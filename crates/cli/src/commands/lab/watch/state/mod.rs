@@ -144,12 +144,17 @@ impl State {
         Ok(state)
     }
 
+    /// What the file holds, for a command that must change nothing.
+    pub fn peek(path: &Path) -> anyhow::Result<Memory> {
+        State::read(path).with_context(|| format!("cannot read the state in {}", path.display()))
+    }
+
     /// Makes the memory and the file the same. The file may have been deleted or restored from a
     /// backup meanwhile, or lie on a share that was mounted only just now.
     pub fn sync(&mut self) -> anyhow::Result<()> {
         let (path, stamp) = (self.path.display(), Stamp::of(&self.path));
         if stamp != self.stored.0 || stamp == Stamp::default() {
-            let stored = self.read().with_context(|| format!("cannot read the state in {path}"))?;
+            let stored = State::peek(&self.path)?;
             self.memory.merge(stored.clone());
             self.stored = (stamp, stored);
         }
@@ -162,8 +167,8 @@ impl State {
         Ok(())
     }
 
-    fn read(&self) -> anyhow::Result<Memory> {
-        let Some(text) = read(&self.path)? else { return Ok(Memory::default()) };
+    fn read(path: &Path) -> anyhow::Result<Memory> {
+        let Some(text) = read(path)? else { return Ok(Memory::default()) };
         let json: serde_json::Value = serde_json::from_str(&text)?;
         match json["version"].as_u64() {
             Some(VERSION) => Ok(serde_json::from_value(json)?),
