@@ -44,11 +44,19 @@ pub struct Searchable {
     pub may_lack_policy: bool,
     pub contexts: Arc<ContextTable>,
     pub months: Arc<Vec<Option<Month>>>,
+    /// Its count goes with these retirements. A change of it alone wakes only those who
+    /// [ask for that](Driver::lease_changes).
+    pub lease: Lease,
 }
 
 impl Searchable {
     /// The `earlier` retirements are kept if they are still the same, which saves sorting them.
-    fn new(snapshot: Arc<Snapshot>, status: SearchStatus, earlier: Retirements) -> Searchable {
+    fn new(
+        snapshot: Arc<Snapshot>,
+        status: SearchStatus,
+        lease: Lease,
+        earlier: Retirements,
+    ) -> Searchable {
         let may_lack_policy = status.has_lost_policy || !status.is_ready;
         let SearchStatus {
             through,
@@ -76,6 +84,7 @@ impl Searchable {
             may_lack_policy,
             contexts,
             months,
+            lease,
         }
     }
 }
@@ -98,7 +107,7 @@ pub struct Driver {
     wake_at: watch::Sender<Option<Instant>>,
     status: watch::Sender<SearchStatus>,
     searchable: watch::Sender<Searchable>,
-    lease: watch::Sender<Lease>,
+    lease_changes: watch::Sender<()>,
     /// Held from taking a snapshot until the machine knows of it, so that they stay in order.
     refreshing: tokio::sync::Mutex<()>,
 }
@@ -133,9 +142,10 @@ impl Driver {
             searchable: watch::Sender::new(Searchable::new(
                 snapshot,
                 machine.status(),
+                machine.lease(),
                 Retirements::default(),
             )),
-            lease: watch::Sender::new(machine.lease()),
+            lease_changes: watch::Sender::new(()),
             locked: Mutex::new(Locked {
                 machine,
                 last_request: 0,
@@ -172,9 +182,8 @@ impl Driver {
         self.searchable.subscribe()
     }
 
-    /// What is [`searchable`](Self::searchable) afterwards has all that the peers said for it.
-    pub fn lease(&self) -> watch::Receiver<Lease> {
-        self.lease.subscribe()
+    pub fn lease_changes(&self) -> watch::Receiver<()> {
+        self.lease_changes.subscribe()
     }
 
     /// Returns once the status passes `test`.
@@ -270,14 +279,21 @@ impl Driver {
         let actions = locked.machine.handle(event, DualClockInstant::now());
         let (status, wake_at) = (locked.machine.status(), locked.machine.wake_at());
         let is_new = *self.status.borrow() != status;
+        let lease = locked.machine.lease();
+        let has_new_lease = self.searchable.borrow().lease != lease;
         if is_new || index.is_some() {
             let Searchable { snapshot, retired, .. } = self.searchable.borrow().clone();
-            let searchable = Searchable::new(index.unwrap_or(snapshot), status.clone(), retired);
+            let searchable =
+                Searchable::new(index.unwrap_or(snapshot), status.clone(), lease, retired);
             self.searchable.send_replace(searchable);
             self.status.send_replace(status);
+        } else if has_new_lease {
+            self.searchable.send_if_modified(|known| {
+                known.lease = lease;
+                false
+            });
         }
-        let lease = locked.machine.lease();
-        self.lease.send_if_modified(|known| std::mem::replace(known, lease) != lease);
+        self.lease_changes.send_if_modified(|()| has_new_lease);
         self.wake_at.send_if_modified(|time| std::mem::replace(time, wake_at) != wake_at);
         for action in actions {
             match action {

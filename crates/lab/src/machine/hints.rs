@@ -2,6 +2,7 @@
 //! of them enters the ledger or is told to a peer.
 //!
 //! A *notice* is signed by the directory, so the node vouches for no pin without its retirements.
+//! It does not say which of them were replaced, so the node first hears enough peers to have those records.
 //! A *hint* is only a gateway's word, and any aggregator can make one up. It only lets the node answer
 //! the batches that are pinned to it, and only a hint of the node's own era counts.
 
@@ -11,6 +12,8 @@ use directory::RetirementNotice;
 
 use super::inventory::Inventory;
 use super::ledger::Ledger;
+use super::peers::Peers;
+use super::rounds::Ticket;
 
 #[derive(Default)]
 pub struct NoticedRetirements {
@@ -20,8 +23,10 @@ pub struct NoticedRetirements {
     all: Arc<[u32]>,
     /// The ledger's list that `all` begins with.
     base: Arc<[u32]>,
+    /// The round that began after the latest of the others came.
+    asked: Ticket,
     /// A notice leaves out retirements that the node lacks, or is about files that it does not know.
-    /// Or it retires a replaced deposit, and the node has yet to hear that the replacement is published.
+    /// Or it may retire a replaced deposit, whose replacement the node does not know to be published.
     is_incomplete: bool,
 }
 
@@ -39,8 +44,8 @@ impl NoticedRetirements {
         self.notices.clear();
     }
 
-    /// To be called whenever the ledger or the notices may have changed.
-    pub fn update(&mut self, inventory: &Inventory) {
+    /// To be called whenever the ledger, the notices or the peers' word may have changed.
+    pub fn update(&mut self, inventory: &Inventory, peers: &mut Peers) {
         let ledger = inventory.ledger();
         let (own, mut later) = (ledger.retired(), Vec::new());
         self.is_incomplete = false;
@@ -55,8 +60,12 @@ impl NoticedRetirements {
                 }
             }
         }
-        self.is_incomplete |= !later.is_empty()
-            && inventory.chains().with_retired(&later).leaves_a_gap(&later, ledger.published());
+        if !self.all[self.base.len()..].ends_with(&later) {
+            self.asked = peers.want_word();
+        }
+        let leaves_a_gap =
+            || inventory.chains().with_retired(&later).leaves_a_gap(&later, ledger.published());
+        self.is_incomplete |= !later.is_empty() && (peers.lacks_word(self.asked) || leaves_a_gap());
         // The list may be long, so it is copied only when it changes.
         if !Arc::ptr_eq(own, &self.base) || self.all[own.len()..] != later {
             self.all =

@@ -173,7 +173,7 @@ impl LabMachine {
         LabMachine { services, requests: Requests::default(), upkeep, wake_at: Some(now.monotonic) }
     }
 
-    /// Afterwards, [`status`](Self::status) and then [`lease`](Self::lease) must be published before
+    /// Afterwards, [`status`](Self::status) and [`lease`](Self::lease) must be published as one, before
     /// any of the actions is begun.
     pub fn handle(&mut self, event: Event, now: DualClockInstant) -> Vec<Action> {
         let (mut turn, ledger) = (Turn::at(now), self.services.inventory.ledger());
@@ -216,7 +216,7 @@ impl LabMachine {
                 reconciler.losses = losses;
             }
             Event::Founded(era) => reconciler.founded_in = Some(era),
-            Event::LeaseWanted => peers.want_word(),
+            Event::LeaseWanted => _ = peers.want_word(),
             Event::CheckedIn { era, withdrawn, retired, has_left, bars: count } => {
                 if reconciler.has_read() && !has_left {
                     services.policy_marks.on_check_in(era, count, bars, peers, turn);

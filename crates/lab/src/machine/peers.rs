@@ -130,8 +130,14 @@ impl Peers {
     }
 
     /// Likewise, for a search that needs a peer's word.
-    pub fn want_word(&mut self) {
+    pub fn want_word(&mut self) -> Ticket {
         self.wanted = self.ask_all();
+        self.wanted
+    }
+
+    /// Whether the ledger may lack a record that two nodes had before this round began.
+    pub fn lacks_word(&self, round: Ticket) -> bool {
+        self.leases.complete_as_of().is_some_and(|heard| heard < round)
     }
 
     /// Likewise, for a change of policy. Its file is on another disk than the ledger, which may hang.
@@ -294,7 +300,7 @@ impl Peers {
         policy: &PolicyKeeper,
         turn: &mut Turn,
     ) {
-        let lacks_word = self.leases.complete_as_of().is_some_and(|heard| heard < self.wanted);
+        let lacks_word = self.lacks_word(self.wanted);
         for (id, peer) in self.all.iter_mut().enumerate() {
             let (round, is_hurried) = peer.hurried;
             let lacks_policy = round.max(peer.answered) < self.wanted_for_policy;

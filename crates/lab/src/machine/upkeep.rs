@@ -57,7 +57,7 @@ impl Upkeep {
     pub fn new(services: &mut Services, turn: &Turn) -> Upkeep {
         let is_large = services.inventory.index().spectra > SMALL_INDEX;
         let mut noticed = NoticedRetirements::default();
-        noticed.update(&services.inventory);
+        noticed.update(&services.inventory, &mut services.peers);
         Upkeep {
             adopter: Adopter::default(),
             set_aside: SetAsideReview::default(),
@@ -156,7 +156,7 @@ impl Upkeep {
         if services.reconciler.is_at_rest() {
             self.noticed.forget();
         }
-        self.noticed.update(&services.inventory);
+        self.noticed.update(&services.inventory, &mut services.peers);
         if services.reconciler.is_at_rest() || era_of(services).is_none() {
             self.hints = HintedRetirements::default();
         }

@@ -31,7 +31,7 @@ pub(super) async fn answer(
     sender: FrameSender,
     mut receiver: FrameReceiver,
 ) -> anyhow::Result<()> {
-    let (mut searchable, mut lease) = (lab.driver.searchable(), lab.driver.lease());
+    let (mut searchable, mut lease) = (lab.driver.searchable(), lab.driver.lease_changes());
     let (mut answerer, mut last_heartbeat) = (Answerer::new(lab, sender), Instant::now());
     let mut decoder = wire::DownDecoder::default();
     loop {
@@ -115,8 +115,6 @@ impl Answerer {
         decide: impl FnOnce(&mut LeafLink, &SearchableState, &mut Access, Instant) -> FrameActions,
     ) {
         let Answerer { lab, sender, replies, long_replies, link, cancellations } = self;
-        // In this order, so that the node cannot vouch with a peer's word and without its news.
-        let lease = *lab.driver.lease().borrow();
         let searchable = lab.driver.searchable().borrow().clone();
         let state = SearchableState {
             through: searchable.through,
@@ -127,7 +125,7 @@ impl Answerer {
             retired_at_least: searchable.retired_at_least,
             damaged: searchable.damaged,
             keeps_up: !searchable.is_catching_up,
-            lease,
+            lease: searchable.lease,
         };
         let actions = lab.access.with(|access| decide(link, &state, access, Instant::now()));
         lab.note_searches(&actions);
@@ -146,7 +144,7 @@ impl Answerer {
         lab.load.note_frame(&actions.searches, actions.shed);
         for (id, fetch) in actions.fetches {
             // A restore may have given a number that was never published to another file.
-            let through = searchable.through.min(lease.published.unwrap_or(0));
+            let through = searchable.through.min(searchable.lease.published.unwrap_or(0));
             let published = Searchable { through, ..searchable.clone() };
             lab.peaks_service.attend(id, fetch, published, sender.clone());
         }

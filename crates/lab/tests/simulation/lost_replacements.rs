@@ -6,7 +6,7 @@ use spectramesh_lab::machine::{Event, Fact, Health, Refusal};
 
 use crate::files::digest;
 use crate::two_histories::worlds;
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 
 impl World {
     /// File 2 is to replace file 1.
@@ -169,4 +169,30 @@ fn a_notice_lets_no_node_vouch_for_a_run_without_its_replacement() {
         seen += u32::from(machine.lease().published.is_none());
     }
     assert!(seen > 0, "the scene did not come about");
+}
+
+#[test]
+fn a_node_that_has_missed_a_replacement_names_no_retirement_from_a_notice() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 3) {
+        world.save([1, 2]);
+        world.promises[0].asked_to_retire.insert(digest(2));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(20_000));
+        for other in [Host::Node(0), Host::Node(1), Host::Directory] {
+            let ways = [(other, Host::Node(2)), (Host::Node(2), other)];
+            world.cuts.extend(ways.map(|way| (way, world.now + ms(60_000))));
+        }
+        world.replace(1, 3);
+        let notices = world.directory.state.notices_since(Default::default(), net::Role::Gateway);
+        world.send(2, Event::Notice(notices[0].clone()));
+        let named = |world: &World| {
+            let machine = &world.nodes[2].running.as_ref().unwrap().machine;
+            machine.lease().published.map(|count| (count, machine.status().retired.to_vec()))
+        };
+        assert_eq!(named(&world), None, "the run has no reading");
+        world.cuts.retain(|(from, to), _| ![from, to].contains(&&Host::Node(0)));
+        world.run_for(ms(8000));
+        assert_eq!(named(&world), Some((3, vec![2, 1])));
+    }
 }

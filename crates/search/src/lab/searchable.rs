@@ -25,7 +25,7 @@ pub struct SearchableState<'a> {
     pub damaged: bool,
     /// The node is not starting, rebuilding or stuck, so it takes in what is new within moments.
     pub keeps_up: bool,
-    /// It must have been read after the requests came, and no later than the other fields.
+    /// It must have been read after the requests came, and together with the other fields.
     pub lease: Lease,
 }
 
