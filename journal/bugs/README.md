@@ -18,6 +18,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T2, T11, T14 | [Some faults were never tried, and some checkers miss a planted bug](T2-some-faults-were-never-tried.md) |
+| W486 | [A deposit that comes back from a lost history can wait for its curator needlessly](W486-displaced-file-waits-needlessly.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
@@ -84,6 +85,11 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | N6, F656 | [A node on a thin link costs its lab's coverage](N6-node-on-a-thin-link-costs-its-lab.md) |
 | W295 | [Regionals that were short of CPU gave partial answers, and nobody was refused](W295-avoided-regionals-hide-their-lag.md) |
 | W334 | [An unfinished replacement stayed on the disk after its run was withdrawn](W334-revival-outlasts-its-withdrawal.md) |
+| W480, W482 | [A node named a replaced deposit's retirement without its replacement](W480-notice-outruns-a-replacement.md) |
+| W481 | [One late tip made a lab need its operator after any later restore](W481-late-tip-needs-an-operator.md) |
+| W483 | [An upload whose record was lost meanwhile got a number without being compared](W483-upload-is-numbered-unjudged.md) |
+| W484 | [A lab was confirmed before a node of another history had reported its lost receipts](W484-lab-is-confirmed-before-its-loss.md) |
+| W485 | [After a restore from a backup of 0.2.0, a bare number could withdraw another file](W485-bare-number-of-a-false-record.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |

@@ -9,11 +9,13 @@ use directory::{
     DepositPage, Dispute, Era, RecordedDeposit, Settlement, Side, extend_running_hash,
 };
 use library::Digest;
+use spectra::History;
 
 use super::directory_gaps::{final_count, unrecorded_withdrawals, up_to};
 use super::dispute::{first_dispute, judge};
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
+use super::marks::Mark;
 use super::protocol::Action;
 use super::turn::Turn;
 
@@ -168,6 +170,17 @@ pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &m
     ledger.note_published(page.published);
     note_agreement(page, ledger.count(), ledger);
     true
+}
+
+/// A deposed leader of release 0.2 may have published a file under a number that another's receipt
+/// has. Only a ledger or a `tip` can show that, so a number which none has names no such deposit.
+pub fn doubt_unwitnessed(page: &DepositPage, tip: Option<History>, ledger: &mut Ledger) {
+    let witnessed = ledger.count().max(tip.unwrap_or_default().deposits);
+    let unwitnessed = witnessed + 1..=page.published;
+    let mut old = page.deposits.iter().filter(|it| !it.reading.provenance.revision.has_digests());
+    if let Some(first) = old.find(|it| unwitnessed.contains(&it.number)) {
+        ledger.mark(Mark::Unwitnessed(first.number));
+    }
 }
 
 /// Any record that the `word` makes the directory drop may have a receipt. So it gets a new number

@@ -15,6 +15,7 @@ use spectra::{History, shorten};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::protocol::{Action, Tip};
+use super::sync_message::SyncMessage;
 use super::turn::{RETRY, Turn};
 
 /// How far the node has come with the directory.
@@ -113,6 +114,11 @@ impl LossReporter {
             || self.corrections.iter().any(|(digest, version)| {
                 !ledger.is_withdrawn(digest) && contexts.known(digest) < Some(*version)
             })
+    }
+
+    /// Whether it would if it gave way to this peer, which has another history.
+    pub fn would_lose_to(&self, peer: &SyncMessage) -> bool {
+        self.seen.iter().any(|it| matches!(*it, Sighting::Deposits(own) if !peer.shows(own)))
     }
 
     pub fn step(&mut self, progress: Progress, inventory: &mut Inventory, turn: &mut Turn) {

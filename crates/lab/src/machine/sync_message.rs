@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use directory::{Era, RecordedDeposit};
+use directory::{Era, RecordedDeposit, extend_running_hash};
 use library::Digest;
 use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
+use spectra::History;
 
 use super::agreements::Agreement;
 use super::checked_readings::surely_published;
@@ -64,6 +65,16 @@ pub struct SyncMessage {
 }
 
 impl SyncMessage {
+    /// Whether it shows that its sender's records begin with these.
+    pub(super) fn shows(&self, history: History) -> bool {
+        let (base, hash) = self.base;
+        let count = history.deposits.checked_sub(base);
+        count.and_then(|it| self.records.get(..it as usize)).is_some_and(|records| {
+            let hash = records.iter().fold(hash, |hash, it| extend_running_hash(&hash, &it.digest));
+            History::shorten(&hash) == history.hash
+        })
+    }
+
     /// The ledger's part. A receiver that has not been heard yet gets only the summary.
     pub(super) fn of(
         ledger: &Ledger,

@@ -3,7 +3,7 @@
 //! [reports what is lost](super::loss_reporter).
 //!
 //! A curator is told that something is safe only once the tip has it, unless that cannot be written.
-//! The lab then gets a mark. So in a lab without that mark, a number that no tip has has no receipt.
+//! The lab then gets a mark with its count. So a number that no tip and no such mark has has no receipt.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,18 +18,25 @@ use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
 use super::turn::Turn;
 
-/// A curator may be told of something that no tip has.
-pub fn distrust_tips(ledger: &mut Ledger) {
-    ledger.mark(Mark::TipUnsaved);
+/// A disk that hangs for good would leave a mark for each deposit.
+const MOST_LATE_TIPS: usize = 64;
+
+/// A curator may be told of the deposits up to this one, although no tip has them.
+pub fn distrust_tips(through: u32, ledger: &mut Ledger) {
+    let is_usual = ledger.marks().unsaved_tips().count() >= MOST_LATE_TIPS;
+    if would_tips_have(through, ledger) {
+        ledger.mark(Mark::TipUnsaved(if is_usual { u32::MAX } else { through }));
+    }
 }
 
 /// No curator may be told of anything until this is over, or a restart could forget the mark.
 pub fn is_distrust_unsaved(ledger: &Ledger) -> bool {
-    ledger.is_unsaved(&Mark::TipUnsaved.packed())
+    ledger.marks().unsaved_tips().any(|it| ledger.is_unsaved(&Mark::TipUnsaved(it).packed()))
 }
 
-pub fn are_tips_trusted(ledger: &Ledger) -> bool {
-    !ledger.marks().has(Mark::TipUnsaved)
+/// Whether some tip has this number if it has a receipt.
+pub fn would_tips_have(number: u32, ledger: &Ledger) -> bool {
+    ledger.marks().unsaved_tips().all(|through| through < number)
 }
 
 /// Keeps the tip's file up to date.
@@ -113,7 +120,7 @@ impl TipKeeper {
         self.writes.end(outcome.is_ok());
         let had_failed = std::mem::replace(&mut self.has_failed, outcome.is_err());
         if let (Err(error), false) = (outcome, had_failed) {
-            distrust_tips(ledger);
+            distrust_tips(u32::MAX, ledger);
             tracing::warn!(
                 error,
                 "cannot save the lab's tip, so a restore of both `data_dir` and the directory may go \

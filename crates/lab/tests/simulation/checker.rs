@@ -136,6 +136,13 @@ impl World {
         assert!(deposits.iter().all(|it| is_asked(&it.digest)), "a file is numbered unasked");
     }
 
+    /// Gateways would cover its lab again, although the other nodes may not know of the departure yet.
+    pub fn check_departure(&self, id: NodeId, action: &Action) {
+        let has_left = || self.nodes[id].running.iter().any(|it| it.machine.report().has_left);
+        let restores = matches!(action, Action::Change(DirectoryChange::Restore(..)));
+        assert!(!(restores && has_left()), "a node that has left gives its lab back");
+    }
+
     /// The lab has just been confirmed, and must not go on in silence without a deposit.
     pub fn check_lost_receipts(&mut self, lab: usize, history: &[Digest]) {
         let promises = &mut self.promises[lab];

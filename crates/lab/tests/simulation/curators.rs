@@ -6,7 +6,7 @@ use directory::{Command, Revocation};
 use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
-use spectra::{LabId, Provenance};
+use spectra::{LabId, Provenance, Revision};
 use spectramesh_lab::machine::*;
 
 use crate::checker::Promises;
@@ -49,7 +49,9 @@ impl World {
     }
 
     pub fn deposit(&mut self, node: NodeId, digest: Digest) {
-        self.deposit_as(node, digest, Provenance::default());
+        let is_old = self.directory.tails.are_of_the_earlier_release;
+        let revision = if is_old { Revision::SECOND } else { Revision::CURRENT };
+        self.deposit_as(node, digest, Provenance::of(revision));
     }
 
     pub fn deposit_as(&mut self, node: NodeId, digest: Digest, provenance: Provenance) {

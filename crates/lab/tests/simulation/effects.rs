@@ -216,7 +216,8 @@ impl World {
             }
             Action::SaveTip(tip) => {
                 node.tip = Some(tip);
-                self.on_disk(id, move |world| world.send(id, Event::TipSaved(Ok(()))));
+                let (delay, saved) = (self.delay() + self.late_tips, Event::TipSaved(Ok(())));
+                self.after(delay, Host::Node(id), move |world| world.send(id, saved));
             }
             Action::Install(deposits) => {
                 let mut outcome = outcome;

@@ -279,6 +279,7 @@ impl World {
                 _ => {}
             }
             self.check_numbering(id, &action);
+            self.check_departure(id, &action);
             trace!(self, "node {id} -> {}", crate::files::abridge(&action));
             self.perform(id, action);
         }

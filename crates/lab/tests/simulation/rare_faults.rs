@@ -1,10 +1,10 @@
 //! Scenes that hardly any random schedule reaches.
 
-use directory::LabChange;
-use spectra::{LabId, Provenance};
-use spectramesh_lab::machine::Refusal;
+use directory::{Command, LabChange};
+use spectra::{LabId, Provenance, Revision};
+use spectramesh_lab::machine::{DepositName, Event, Refusal, Request, Upload};
 
-use crate::files::{PRECURSORS, digest};
+use crate::files::{PRECURSORS, describe_as, digest};
 use crate::replacing::giving;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
@@ -127,4 +127,54 @@ fn a_withdrawal_erases_an_unfinished_revival_though_the_earlier_withdrawal_is_lo
     world.start_lab();
     world.withdraw_number(1, None);
     assert!(world.nodes[0].disk.files.is_empty());
+}
+
+#[test]
+fn an_upload_whose_record_is_lost_meanwhile_revives_no_withdrawn_scan() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 3) {
+        [1, 2].into_iter().for_each(|file| world.copies.share_scan(digest(file), 0));
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.withdraw_number(1, None);
+        let (backup, _) = world.back_up_all();
+        // Its curator has meant to revive those scans, and gets no receipt.
+        world.begin_upload(0, (digest(2), Default::default()), Default::default());
+        world.run_until(|it| it.directory.present_history(0).len() == 2);
+        for other in [Host::Node(1), Host::Node(2)] {
+            let ways = [(other, Host::Node(0)), (Host::Node(0), other)];
+            world.cuts.extend(ways.map(|way| (way, world.now + ms(60_000))));
+        }
+        world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(60_000));
+        world.directory.restore(backup);
+        world.directory.begin_era();
+        world.run_for(ms(20_000));
+        world.deposit(1, digest(3));
+        world.run_for(ms(5000));
+        assert_eq!(world.directory.present_history(0), [1, 3].map(digest));
+        assert!(world.first_machine().record_of(&digest(2)).is_some());
+        world.cuts.clear();
+        let upload = Upload { bytes: digest(2), ..Upload::default() };
+        world.request(0, Request::Upload(Box::new(upload)), |_, _| ());
+        world.send(0, Event::SyncRequested);
+        world.run_for(ms(20_000));
+        assert_eq!(world.directory.present_history(0), [1, 3].map(digest));
+    }
+}
+
+#[test]
+fn a_number_that_only_a_backup_of_release_0_2_knows_withdraws_nothing_without_its_digest() {
+    for (mut world, revision) in worlds().zip([Revision::SECOND, Revision::CURRENT].repeat(12)) {
+        let (empty, mut tail) = (world.copy_disks(), world.directory.state.clone());
+        let record = LabChange::Record(describe_as(digest(2), Provenance::of(revision)));
+        for change in [record, LabChange::Publish(1)] {
+            tail.apply(Command::ForLab { lab: LabId(0), era: None, change }).unwrap();
+        }
+        world.directory.backups.push(tail);
+        world.go_back(EMPTY + 1, Some(empty));
+        world.start_lab();
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.withdraw_number(1, (!revision.has_digests()).then_some(Refusal::NumberInDoubt(1)));
+        world.ask(Request::Withdraw(DepositName { number: 1, digest: Some(digest(2)) }));
+        assert_eq!(world.published(), (1, vec![1]));
+    }
 }

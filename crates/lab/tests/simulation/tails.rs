@@ -17,7 +17,7 @@ pub struct Tails {
     is_logging: bool,
     /// Where the tails began that have been restored.
     forks: Vec<Cursor>,
-    /// A leader of the earlier release logged a `Publish` without asking a majority.
+    /// A leader of release 0.2 logged a `Publish` without asking a majority. So the deposits are of that.
     pub are_of_the_earlier_release: bool,
 }
 

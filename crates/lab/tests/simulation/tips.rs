@@ -6,7 +6,7 @@ use spectramesh_lab::machine::Health;
 
 use crate::files::digest;
 use crate::two_histories::{EMPTY, worlds};
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 
 impl World {
     fn open_losses(&self) -> Vec<Sighting> {
@@ -145,5 +145,24 @@ fn a_restore_finds_no_loss_in_a_run_that_was_replaced_and_withdrawn_and_then_rev
         world.go_back(EMPTY, None);
         world.start_lab();
         assert_eq!((world.open_losses(), world.published()), (vec![], (3, vec![1, 2])));
+    }
+}
+
+#[test]
+fn two_nodes_confirm_no_history_before_the_third_has_reported_the_receipts_of_its_own() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 3) {
+        let empty = world.copy_disks();
+        world.save([1]);
+        let abandoned = world.copy_disks();
+        world.go_back(EMPTY, Some(empty));
+        world.start_lab();
+        world.save([2]);
+        let mut disks = world.copy_disks();
+        disks[2] = abandoned[2].clone();
+        world.go_back(EMPTY, Some(disks));
+        world.cuts.insert((Host::Node(2), Host::Directory), world.now + ms(5000));
+        (0..3).for_each(|node| world.start_node(node));
+        world.run_until(|world| world.directory.page(0).unwrap().is_confirmed);
+        assert!(matches!(world.open_losses()[..], [Sighting::Deposits(_)]));
     }
 }

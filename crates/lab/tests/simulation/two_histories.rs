@@ -4,7 +4,7 @@ use directory::{Command, LabChange};
 use library::Digest;
 use search::Reason;
 use spectra::LabId;
-use spectramesh_lab::machine::{DepositName, Fact, Request};
+use spectramesh_lab::machine::{DepositName, Fact, Mark, Request};
 
 use crate::disk::Disk;
 use crate::files::{self, PRECURSORS, digest};
@@ -337,8 +337,9 @@ impl World {
         self.cuts.extend(cut);
         self.deposit(1, digest(2));
         self.run_for(ms(300));
+        let before = self.directory.present_history(0).len();
         self.deposit(0, digest(1));
-        self.run_until(|world| !world.directory.present_history(0).is_empty());
+        self.run_until(|world| world.directory.present_history(0).len() > before);
     }
 
     /// That node then stops, and the directory goes back. The other two keep running.
@@ -347,7 +348,7 @@ impl World {
         for (one, other) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
             self.cuts.insert((Host::Node(one), Host::Node(other)), self.now + ms(2000));
         }
-        self.run_until(|world| world.nodes[0].disk.remembers(&[digest(1)]));
+        self.run_until(|world| world.nodes[0].disk.records().any(|it| *it.1 == digest(1)));
         self.stop_node(0, false);
         self.directory.restore(EMPTY);
         self.directory.begin_era();
@@ -384,6 +385,28 @@ fn two_nodes_that_have_caught_up_confirm_their_lab_without_the_third() {
         world.run_for(ms(10_000));
         world.save([2]);
         assert_eq!(world.directory.present_history(0), [1, 2].map(digest));
+    }
+}
+
+#[test]
+fn a_peer_that_has_just_started_does_not_stand_in_for_the_third_node() {
+    for mut world in labs_of_three() {
+        let empty = world.copy_disks();
+        let paused_until = world.now + ms(20_000);
+        world.nodes[2].paused_until = paused_until;
+        world.save([1]);
+        (0..2).for_each(|node| world.stop_node(node, false));
+        (world.nodes[1].disk, world.nodes[1].tip) = (empty[1].clone(), None);
+        (world.promises[0].has_lost_a_disk, world.promises[0].has_lost_a_tip) = (true, true);
+        world.directory.restore(EMPTY);
+        world.directory.begin_era();
+        world.run_for(ms(18_000));
+        world.start_node(1);
+        world.run_for(ms(20_000));
+        assert!(!world.directory.page(0).unwrap().is_confirmed, "it lacks a receipt's deposit");
+        world.start_lab();
+        world.await_recovery();
+        assert_eq!(world.directory.present_history(0)[0], digest(1));
     }
 }
 
@@ -448,4 +471,28 @@ fn two_numbers_that_were_never_published_need_no_operator() {
         world.start_lab();
         world.await_recovery();
     }
+}
+
+#[test]
+fn a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one() {
+    let mut seen = 0;
+    for mut world in labs_of_three() {
+        world.directory.begin_era();
+        world.run_for(ms(5000));
+        world.late_tips = ms(3000);
+        world.deposit(0, digest(9));
+        world.run_for(ms(10_000));
+        world.late_tips = ms(0);
+        let is_distrust = |it: &Fact| matches!(it, Fact::Marked(Mark::TipUnsaved(..)));
+        seen += u32::from(world.nodes[0].disk.ledger.iter().any(is_distrust));
+        world.lose_the_first_nodes_record();
+        world.run_for(ms(12_000));
+        world.deposit(1, digest(2));
+        world.run_until(|world| world.directory.present_history(0).len() == 2);
+        (1..3).for_each(|node| world.stop_node(node, false));
+        world.directory.begin_era();
+        world.start_lab();
+        world.await_recovery();
+    }
+    assert!(seen > 0, "the scene did not come about");
 }

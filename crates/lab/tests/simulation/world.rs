@@ -72,6 +72,8 @@ pub struct World {
     /// The share of messages and of disk operations that take seconds.
     pub slow_share: f64,
     pub has_been_slow: bool,
+    /// For so much longer, a node is not told that its tip is saved.
+    pub late_tips: Duration,
     pub has_notices: bool,
     pub tally: Tally,
     pub is_traced: bool,
@@ -103,6 +105,7 @@ impl World {
         World {
             slow_share,
             has_been_slow: slow_share > 0.0,
+            late_tips: Duration::ZERO,
             has_notices: false,
             random,
             began: now,

@@ -5,7 +5,7 @@ use directory::{DirectoryError, Dispute, Era, Settlement};
 
 use super::{DirectoryReconciler, Stage};
 use crate::machine::directory_read::{
-    adopt_doubted, agreed_count, give_way, report_loss, rescue_losers,
+    adopt_doubted, agreed_count, doubt_unwitnessed, give_way, report_loss, rescue_losers,
 };
 use crate::machine::dispute::{log_readings, undecided};
 use crate::machine::inventory::Inventory;
@@ -15,7 +15,7 @@ use crate::machine::protocol::{Action, DirectoryChange};
 use crate::machine::refusal::Refusal;
 use crate::machine::saver::LedgerSaver;
 use crate::machine::sync_message::LedgerTrust;
-use crate::machine::tip::are_tips_trusted;
+use crate::machine::tip::would_tips_have;
 use crate::machine::turn::Turn;
 
 impl DirectoryReconciler {
@@ -68,7 +68,7 @@ impl DirectoryReconciler {
                 (page.published + 1..=self.count_before_read).contains(&it.number)
                     && self.tip.is_some_and(|tip| tip.deposits < it.number)
                     && inventory.ledger().published() < it.number
-                    && are_tips_trusted(inventory.ledger())
+                    && would_tips_have(it.number, inventory.ledger())
                     && peers.have_all_published_less(ticket, it.number)
             };
             if let Some(dispute) = undecided(inventory.ledger(), &page).filter(has_no_receipt) {
@@ -90,6 +90,7 @@ impl DirectoryReconciler {
                 return self.stage = Stage::Rescuing(page.era, word, copies);
             }
             self.dispute = None;
+            doubt_unwitnessed(&page, self.tip, inventory.ledger_mut());
             if !adopt_doubted(&mut page, inventory, turn) {
                 return self.drop_unpublished(page.era, turn);
             }

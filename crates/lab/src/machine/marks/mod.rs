@@ -44,8 +44,10 @@ pub enum Mark {
     Replaced(DigestStart),
     /// It was retired, and a restored directory was given its record without its bins.
     Binless(DigestStart),
-    /// Some node has failed to save its tip in time.
-    TipUnsaved,
+    /// Some node has failed to save its tip in time, when it knew so many deposits to be published.
+    TipUnsaved(u32),
+    /// From this number on, only a restarted directory knew the records that release 0.2 had made.
+    Unwitnessed(u32),
     /// A node has found this version of the file's context to be lost, or erased by a withdrawal.
     LostContext([u8; 8], ContextVersion),
     /// Some node has saved it.
@@ -120,6 +122,16 @@ impl Marks {
     pub fn binless(&self) -> impl Iterator<Item = DigestStart> {
         let read = |it| if let Mark::Binless(file) = it { Some(file) } else { None };
         self.run(Mark::Binless(DigestStart::default()), read)
+    }
+
+    pub fn first_unwitnessed(&self) -> Option<u32> {
+        let read = |it| if let Mark::Unwitnessed(number) = it { Some(number) } else { None };
+        self.run(Mark::Unwitnessed(0), read).next()
+    }
+
+    pub fn unsaved_tips(&self) -> impl Iterator<Item = u32> {
+        let read = |it| if let Mark::TipUnsaved(count) = it { Some(count) } else { None };
+        self.run(Mark::TipUnsaved(0), read)
     }
 
     pub fn lost_contexts(&self, file: &Digest) -> impl Iterator<Item = ContextVersion> {

@@ -49,7 +49,8 @@ impl Comparison {
         if may_hide_a_reading(&theirs, services) {
             (theirs.summary.published, theirs.agreements) = (0, Vec::new());
         }
-        take_in(&theirs, services, turn);
+        let differs = matches!(take_in(&theirs, services, turn), LedgerAgreement::Differs(_));
+        let would_lose = differs && services.loss_reporter.would_lose_to(&theirs);
         theirs.summary.published = published;
         let (ledger, SyncMessage { summary: theirs, is_hurried, .. }) =
             (services.inventory.ledger(), theirs);
@@ -58,7 +59,10 @@ impl Comparison {
         answer.holds_unsettled = match reconciler.is_reconciled() {
             true => inventory.holds_unsettled(),
             // Only a peer or an operator ends a dispute.
-            false => reconciler.dispute().is_none() && loss_reporter.suspects_a_loss(inventory),
+            false => {
+                reconciler.dispute().is_none()
+                    && (would_lose || loss_reporter.suspects_a_loss(inventory))
+            }
         };
         Comparison { theirs, answer, saved: (!is_hurried).then(|| services.saver.ticket(ledger)) }
     }

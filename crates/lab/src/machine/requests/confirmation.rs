@@ -61,7 +61,8 @@ impl Confirmation {
         }
         let tip_by = *self.tip_by.get_or_insert(turn.after(TIP_TIMEOUT));
         if !services.tip.is_over(self.tip) {
-            turn.has_reached(tip_by).then(|| distrust_tips(inventory.ledger_mut()))?;
+            let ledger = inventory.ledger_mut();
+            turn.has_reached(tip_by).then(|| distrust_tips(ledger.published(), ledger))?;
         }
         match is_distrust_unsaved(inventory.ledger()) {
             true => saver.is_failing().then_some(Err(Refusal::Unsaved)),

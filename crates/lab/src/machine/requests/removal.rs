@@ -197,13 +197,19 @@ pub(super) fn digest_named(name: DepositName, services: &Services) -> Result<Dig
     let record = services.inventory.ledger().record(number);
     let is_held_up = || services.inventory.lost_replacement().is_some();
     let record = record.filter(|_| number <= reconciler.recorded_count() || is_held_up());
-    let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
+    let record = record.ok_or(Refusal::NoSuchDeposit(number))?;
+    let recorded = record.digest;
     if digest.is_some_and(|digest| digest != recorded) {
         return Err(Refusal::OtherDeposit(number));
     }
     let (_, is_renumbered) = reconciler.numbering();
     if digest.is_none() && is_renumbered {
         return Err(Refusal::DigestNeeded);
+    }
+    let first = services.inventory.ledger().marks().first_unwitnessed();
+    let is_old = !record.reading.provenance.revision.has_digests();
+    if digest.is_none() && is_old && first.is_some_and(|first| first <= number) {
+        return Err(Refusal::NumberInDoubt(number));
     }
     Ok(recorded)
 }

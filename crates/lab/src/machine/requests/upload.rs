@@ -194,6 +194,13 @@ impl Uploading {
                 Some(outcome) => outcome.map(|()| self.begin_commit(submission)),
                 None => Ok(Next::Wait(Stage::Keeping(keeping, submission))),
             },
+            // It was spared the comparison by a record, which a restore has undone.
+            (Stage::Committing(_, NewDeposit { digest, .. }), None)
+                if self.known == Some(digest)
+                    && services.inventory.ledger().number_of(&digest).is_none() =>
+            {
+                self.judge_again(turn)
+            }
             (Stage::Committing(mut commit, deposit), None) => match commit.step(services, turn) {
                 Some(Ok(number)) => self.end(number, &deposit, services).map(Next::End),
                 Some(Err(Refusal::Outdated)) => self.judge_again(turn),
