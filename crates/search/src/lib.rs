@@ -15,6 +15,7 @@
 mod aggregator;
 mod bin_index;
 mod gateway;
+mod knob;
 mod lab;
 mod leaf;
 mod overload;
