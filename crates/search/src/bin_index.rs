@@ -11,13 +11,12 @@ const BINS_PER_SPAN: usize = 256;
 pub(crate) struct BinIndex {
     by_bin: Vec<u64>,
     by_span: Vec<u64>,
-    counts: [u32; BinIndex::LABS],
 }
 
 impl Default for BinIndex {
     fn default() -> Self {
         let count = bins::COUNT as usize;
-        BinIndex { by_bin: vec![0; count], by_span: vec![0; count / BINS_PER_SPAN], counts: [0; _] }
+        BinIndex { by_bin: vec![0; count], by_span: vec![0; count / BINS_PER_SPAN] }
     }
 }
 
@@ -32,16 +31,9 @@ impl BinIndex {
         let (bin_index, bit) =
             (&mut bin_indexes[lab_bit / BinIndex::LABS], 1 << (lab_bit % BinIndex::LABS));
         for bin in bins.iter() {
-            let is_new = bin_index.by_bin[bin as usize] & bit == 0;
-            bin_index.counts[lab_bit % BinIndex::LABS] += u32::from(is_new);
             bin_index.by_bin[bin as usize] |= bit;
             bin_index.by_span[bin as usize / BINS_PER_SPAN] |= bit;
         }
-    }
-
-    /// How many bins each lab has.
-    pub fn counts(&self) -> [u32; BinIndex::LABS] {
-        self.counts
     }
 
     /// The labs that have a bin in the query's window.

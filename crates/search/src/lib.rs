@@ -15,7 +15,6 @@
 mod aggregator;
 mod bin_index;
 mod gateway;
-mod knob;
 mod lab;
 mod leaf;
 mod overload;

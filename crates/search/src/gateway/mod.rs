@@ -2,7 +2,6 @@
 
 pub(crate) mod answer_roster;
 pub(crate) mod coordinator;
-mod few_candidates;
 mod findings;
 pub(crate) mod freshness;
 pub(crate) mod guess;

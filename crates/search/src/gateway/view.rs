@@ -6,7 +6,6 @@ use std::time::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, History, LabId};
 
-use super::few_candidates::{Holding, holdings};
 use crate::bin_index::BinIndex;
 use crate::overload::cost::relative_cost;
 use crate::overload::priority::LEAST_LAB_SHARE;
@@ -63,8 +62,6 @@ pub struct Batch {
     pub read_due: Option<Instant>,
     /// The researcher has left out no lab and no deposit.
     pub is_of_all: bool,
-    /// Every member's, unless the batch is to have a first wave whatever they hold.
-    pub(super) holdings: Vec<(LabId, Holding)>,
     /// A threshold for each spectrum, or none. They may be too high.
     pub guesses: Vec<u32>,
     /// The hits that it tells are left out, and hide no hit of another lab.
@@ -323,10 +320,7 @@ impl View {
                 Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
             }
         }
-        let by_bit = holdings(&packed, &params.options, &self.bin_indexes);
-        let holding = |lab: &Member| Some((lab.id, *by_bit.get(self.lab_bits[&lab.id])?));
         Batch {
-            holdings: roster.iter().map_while(holding).collect(),
             params: Arc::new(params),
             packed: Arc::new(packed),
             roster,

@@ -70,10 +70,7 @@ impl FirstWave {
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
         let is_needless = is_hurried && labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM;
         let most = tuning.first_wave.min(batch.packed.len().max(LABS_FOR_ANY_BATCH));
-        let most = crate::knob::get("wave").map_or(most, |it| it as usize);
         let size = if is_needless { 0 } else { size.min(most) };
-        let is_bold = crate::knob::get("bold").is_some() && !batch.guesses.is_empty();
-        let size = if is_bold { labs } else { size };
         let (done, due) = batch
             .targets
             .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));

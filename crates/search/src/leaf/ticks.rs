@@ -20,7 +20,6 @@ const BEAT: Duration = Duration::from_millis(12);
 pub(super) struct Ticks {
     length: Duration,
     stretch: Duration,
-    urgent: u32,
     /// The mean of the labs' round trips.
     usual_trip: Duration,
     /// The latest tick or beat that was handed out, ordinary and urgent.
@@ -44,21 +43,17 @@ impl LabTicks {
 
 impl Ticks {
     pub fn new(length: Duration) -> Ticks {
-        Ticks { urgent: URGENT_TICKS, length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, latest: [None; 2] }
+        Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, latest: [None; 2] }
     }
 
     /// Lengthens the ticks while frames wait at the labs anyway. Short ones gain little, since they
     /// are for large labs, where most of that wait is the search itself.
     pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration) {
-        if let Some(tick) = crate::knob::get("tick") {
-            self.length = Duration::from_secs_f64(tick / 1e3);
-        }
-        self.urgent = crate::knob::get("urgent").map_or(URGENT_TICKS, |it| it as u32);
         self.stretch = match self.are_long() {
             true => usual_wait * 3 / 2,
             false => usual_wait / 3,
         }
-        .min(crate::knob::get("stretch").map_or(LONGEST_STRETCH, |it| Duration::from_secs_f64(it / 1e3)));
+        .min(LONGEST_STRETCH);
         self.usual_trip = usual_trip;
     }
 
@@ -67,7 +62,7 @@ impl Ticks {
     }
 
     fn length(&self, is_urgent: bool) -> Duration {
-        (self.length + self.stretch) / if is_urgent { self.urgent } else { 1 }
+        (self.length + self.stretch) / if is_urgent { URGENT_TICKS } else { 1 }
     }
 
     /// When a new request is split among the labs. On an idle leaf, that is now.

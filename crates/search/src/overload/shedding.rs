@@ -204,8 +204,7 @@ impl LeafShedder {
         self.usual_wait = budget.mul_f64(shared).max(self.usual_wait.mul_f64(kept));
 
         let lowest = self.recent.lowest();
-        let scale = crate::knob::get("scale").unwrap_or(1.0);
-        self.controller.steer(shared * scale, LEAF_AIM, lowest, now);
+        self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
             let is_far_behind = lab.whole_delay(now) > Some(SPREAD * whole_median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
@@ -213,7 +212,7 @@ impl LeafShedder {
             let own = (lab.delay(now) - not_its_own).max(0.0);
             lab.controller.steer_strictly(own, own.min(shared - not_its_own), LAB_AIM, lowest, now);
         }
-        Backlog::new(reported * scale, count, lowest)
+        Backlog::new(reported, count, lowest)
     }
 }
 
@@ -228,15 +227,7 @@ fn common_delay(
     delays.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
     let median = delays.get(delays.len() / 2).map_or(0.0, |(delay, _)| *delay);
     let slowest = delays.iter().find(|(_, is_outlier)| !is_outlier);
-    if crate::knob::get("log").is_some() && delays.len() > 20 {
-        static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-        if COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % 20 == 0 {
-            let at = |part: usize| delays[delays.len() / part].0 * 600.0;
-            eprintln!("DELAY {:.0} {:.0} {:.0} {:.0}", at(2), at(4), at(10), at(1000));
-        }
-    }
-    let spread = crate::knob::get("spread").unwrap_or(SPREAD);
-    (delays.len(), median, slowest.map_or(median, |(delay, _)| delay.min(spread * median)))
+    (delays.len(), median, slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median)))
 }
 
 impl Default for LabShedder {

@@ -103,17 +103,13 @@ impl Guesser {
         }
         let traffic = self.traffic.get_or_insert_default();
         let features = Vec::from_iter(batch.packed.iter().map(|it| traffic.describe(it.query)));
-        let researcher = match crate::knob::get("shared") {
-            Some(_) => CompactString::default(),
-            None => params.researcher.clone(),
-        };
-        let own = self.lessons_for_forecast(&researcher);
+        let own = self.lessons_for_forecast(&params.researcher);
         let known = features.iter().take_while(|_| own.model.is_ready());
         let [least, most] = MARGINS;
         let caution = if is_hurried { own.debt / MOST_CREDIT } else { 1.0 };
-        let margin = crate::knob::get("bold").map_or(least + (most - least) * caution, |it| it as f32);
+        let margin = least + (most - least) * caution;
         let guesses = known.map(|it| own.model.guess(it, margin)).collect();
-        Some(Forecast { researcher, features, guesses, is_used: false })
+        Some(Forecast { researcher: params.researcher.clone(), features, guesses, is_used: false })
     }
 
     /// Those who have not searched for longest make room.
@@ -144,7 +140,7 @@ impl Guesser {
             own.guessed_share += (f32::from(guess > 0) - own.guessed_share) / SPECTRA_REMEMBERED;
         }
         let is_of_use = own.guessed_share > LEAST_GUESSED_SHARE;
-        forecast.is_used = is_of_use && (own.debt <= MOST_CREDIT || crate::knob::get("shared").is_some()) && BUDGETS.contains(&budget);
+        forecast.is_used = is_of_use && own.debt <= MOST_CREDIT && BUDGETS.contains(&budget);
         forecast.is_used.then(|| forecast.guesses.clone())
     }
 

@@ -41,36 +41,10 @@ impl PendingBatch {
         if due.is_empty() {
             return;
         }
-        let is_bold = crate::knob::get("bold").is_some();
-        if is_bold && self.first_wave.is_some() && self.findings.rounds.is_empty() {
-            // Eight labs start from nothing, so that the far labs get a threshold whatever the guess.
-            let occasion = Occasion::Search { guesses: &[], best: None, public: &[] };
-            let limits = choose(occasion, &self.batch.params);
-            let labs = due.drain(..due.len().min(8)).collect();
-            let asking = Asking::new(labs, self.batch.params.is_read());
-            self.ask(Asking { is_first_wave: true, ..asking }, &limits, outbox);
-        }
-        if ended.is_some() && !self.findings.rounds.is_empty() {
-            let options = &self.batch.params.options;
-            let best = self.findings.best(options);
-            if crate::knob::get("dump").is_some() {
-                self.wave_hits = best.clone();
-            }
-            if let Some(rank) = crate::knob::get("rank") {
-                let fewer = spectra::SearchOptions { k: rank as u16, ..options.clone() };
-                let best = Hits::top_k([best].into_iter(), &fewer);
-                let share = crate::knob::get("rankshare").unwrap_or(1.0);
-                let scores = best.thresholds(self.batch.packed.len(), &fewer).into_iter();
-                self.guesses = scores.map(|it| (f64::from(it) * share) as u32).collect();
-                self.is_plain = false;
-                self.next_review += Duration::from_millis(250);
-            }
-        }
-        let guesses = if is_bold && self.first_wave.is_none() { &[] } else { &self.guesses[..] };
         let params = &self.batch.params;
         let public = &self.findings.public_hits(&self.labs);
         let best = (!self.findings.rounds.is_empty()).then(|| self.findings.best(&params.options));
-        let limits = choose(Occasion::Search { guesses, best, public }, params);
+        let limits = choose(Occasion::Search { guesses: &self.guesses, best, public }, params);
         let is_read = self.batch.params.is_read();
         for (is_first_wave, is_exact) in
             [(true, true), (true, false), (false, true), (false, false)]
@@ -94,7 +68,7 @@ impl PendingBatch {
     pub(super) fn repair(&mut self, verdict: &Verdict, outbox: &mut Outbox) {
         let is_too_high =
             self.guesses.iter().zip(&verdict.thresholds).any(|(guess, kth)| guess > kth);
-        let is_ahead_of_time = self.are_guesses_due && is_too_high && crate::knob::get("bold").is_none();
+        let is_ahead_of_time = self.are_guesses_due && is_too_high;
         let labs = verdict.unsettled.iter().map(|&(lab, _)| lab).filter(|&lab| {
             let standing = &self.labs[lab];
             let is_unheard = (standing.tries, standing.awaited) == (1, 1);

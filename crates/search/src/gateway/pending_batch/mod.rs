@@ -68,7 +68,6 @@ pub(super) struct PendingBatch {
     earliest_cut_off: Instant,
     first_wave: Option<FirstWave>,
     guesses: Vec<u32>,
-    wave_hits: Hits,
     /// So many labs have been asked again because of them.
     repaired_labs: usize,
     labs: Standings,
@@ -109,7 +108,6 @@ impl PendingBatch {
             first_wave,
             guesses: batch.guesses.clone(),
             repaired_labs: 0,
-            wave_hits: Hits::default(),
             are_guesses_due: false,
             labs: Standings::new(&batch),
             findings: Findings::default(),
@@ -368,13 +366,6 @@ impl PendingBatch {
             is_nearly_whole: unsettled().len() <= few,
             repaired_share: self.repaired_labs as f32 / self.batch.targets.len().max(1) as f32,
         };
-        if !self.wave_hits.is_empty() && hindsight.is_nearly_whole {
-            let mut lines = Vec::from_iter(verdict.thresholds.iter().map(|it| format!("DUMP {} {it}", self.id)));
-            for (number, hit) in self.wave_hits.iter() {
-                lines[usize::from(number)] += &format!(" {}", hit.score);
-            }
-            eprintln!("{}", lines.join("\n"));
-        }
         let (hits, counts) = self.findings.into_results(verdict, &self.labs.pins);
         let (roster, labs_ahead) = (self.labs.into_roster(), self.labs_ahead);
         let (era, mut nameless) = (self.batch.params.era, self.nameless.senders);
