@@ -860,6 +860,7 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It imitated a snapshot, left the settlements out, and so failed on a new seed. It now writes and reads a real one | AWAITS A READER |
 | `departed_lab_gives_a_receipt` | It waits for the keepers' seats before its backup. It failed once in a crowded run, and in none of 96 repeats. We infer, and did not see, that its backup came before the first panel | AWAITS A READER |
 | The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | AWAITS A READER |
+| `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | AWAITS A READER |
 | The runner's tests of the known issues | They follow the generated page | AWAITS A READER |
 | The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | AWAITS A READER |
 | `plant-bugs`: a peer that has just started and stands in for the third node | The same mistake must now fail a scene, and no longer a random schedule, since 300,000 of those had missed it | AWAITS A READER |

@@ -13,7 +13,7 @@ from checks.harness.client import call
 from checks.harness.curating import command, deposit, searched
 from checks.harness.launcher import run
 from checks.harness.machine import BINARY
-from checks.harness.nodes import all_well, is_well, url
+from checks.harness.nodes import all_well, config_path, is_well, url
 from checks.harness.scene import end_node, log_of, staged, start
 from checks.harness.spectra import library, peptide_number, spectrum_of
 from checks.harness.users import at_node
@@ -32,6 +32,8 @@ with staged("--labs", 1, "--lab-replicas", 3) as mesh:
         end_node(node)
         shutil.rmtree(node["data_dir"])
         node["argv"][0] = OLD
+        # `up` spells out its own release's settings, which another would not know.
+        config_path(node).write_text(config_path(node).read_text().partition("[tuning]")[0])
         start(mesh, node)
     if IS_CONTROL:
         all_well(old)
