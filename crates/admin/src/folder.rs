@@ -208,7 +208,10 @@ impl AdminFolder {
     }
 
     pub(crate) fn issued_with_hosts(&self) -> anyhow::Result<Vec<Issued>> {
-        files_in(&self.path.join("issued"))?.iter().map(|file| read_toml(file)).collect()
+        let mut files = files_in(&self.path.join("issued"))?;
+        // Another command's draft may be gone in a moment.
+        files.retain(|file| file.extension().is_some_and(|it| it == "toml"));
+        files.iter().map(|file| read_toml(file)).collect()
     }
 
     pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> anyhow::Result<()> {

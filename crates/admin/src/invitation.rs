@@ -6,8 +6,9 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use directory::{DirectoryClient, Roster};
-use net::{Credentials, Identity, Level, Role};
+use directory::tree::Chart;
+use directory::{Command, DirectoryClient, NewLab, Roster};
+use net::{Authority, Credentials, Identity, Level, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
@@ -87,9 +88,23 @@ pub(crate) struct Redemption {
 }
 
 impl InvitationRecord {
-    pub fn has_expired(&self) -> bool {
+    pub fn new(terms: InvitationTerms, purpose: Purpose) -> InvitationRecord {
+        let (made, purpose) = (Made::At(SystemTime::now()), Some(purpose));
+        let replaces = BTreeSet::new();
+        InvitationRecord { terms, made, purpose, replaces, follows: None, redeemed: None }
+    }
+
+    pub fn made(&self) -> SystemTime {
         let (Made::At(made) | Made::ToReplace { to_replace: made }) = self.made;
-        made.elapsed().is_ok_and(|age| age > Duration::from_hours(24) * self.terms.days.into())
+        made
+    }
+
+    pub fn ends(&self) -> SystemTime {
+        self.made() + Duration::from_hours(24) * self.terms.days.into()
+    }
+
+    pub fn has_expired(&self) -> bool {
+        SystemTime::now() > self.ends()
     }
 }
 
@@ -116,6 +131,24 @@ impl Invitation {
     }
 }
 
+impl InvitationTerms {
+    /// Bad names, contacts and hosts are better found now than when the lab tries to join.
+    pub(crate) fn check(&self, authority: &Authority) -> anyhow::Result<()> {
+        authority.issue(&Identity::lab(&self.node, LabId(0), &self.lab), &self.hosts)?;
+        let (name, contact) = (self.lab.clone(), self.contact.clone().unwrap_or_default());
+        Ok(Command::AddLabs(vec![NewLab { id: LabId(0), name, contact }]).validate()?)
+    }
+}
+
+/// Without a `chart`, as before the mesh runs, any region passes.
+pub(crate) fn check_region(region: &str, chart: Option<&Chart>) -> anyhow::Result<()> {
+    ensure!(
+        chart.is_none_or(|all| all.stations.iter().any(|it| it.takes_labs && it.region == region)),
+        "no leaf runs in a region named {region}; `spectramesh status` lists the regions"
+    );
+    Ok(())
+}
+
 impl AdminFolder {
     /// Whether it may still be waiting to be used. A restored folder may have no record of it.
     pub fn awaits(&self, invitation: &Invitation) -> anyhow::Result<bool> {
@@ -132,22 +165,13 @@ impl AdminFolder {
         leaves: Vec<String>,
         region: Option<String>,
     ) -> anyhow::Result<Invited> {
-        let registrar = (registrar.or(self.settings.registrar.clone()))
-            .context("give --registrar the address at which `spectramesh admin serve` listens")?;
-        let is_unplaced = leaves.is_empty() && region.is_none();
-        let leaves = if is_unplaced { self.settings.leaves.clone() } else { leaves };
+        let registrar = self.registrar_or_usual(registrar)?;
         let directory = self.directory().await?;
-        if let Some(region) = &region
-            && let Some(chart) = directory.chart().await
-        {
-            ensure!(
-                chart.stations.iter().any(|it| it.takes_labs && it.region == *region),
-                "no leaf runs in a region named {region}; `spectramesh status` lists the regions"
-            );
+        if let Some(region) = &region {
+            check_region(region, directory.chart().await.as_deref())?;
         }
-        // Bad names and hosts are better found now than when the lab tries to join.
         let authority = self.authority()?.lasting_days(terms.days);
-        authority.issue(&Identity::lab(&terms.node, LabId(0), &terms.lab), &terms.hosts)?;
+        terms.check(&authority)?;
 
         let roster = match directory.roster().await {
             // A new lab may be invited before the mesh runs. The registrar checks its name again.
@@ -176,31 +200,58 @@ impl AdminFolder {
             let known = standing.keys().filter(|key| key.name == *node).map(|key| key.generation);
             identity.generation = known.fold(identity.generation, u32::max).saturating_add(1);
         }
+        let guest = authority.issue(&identity, &[])?;
         let invitation = Invitation {
+            peers: standing.nodes_beside(node).len().max(follows.is_some().into()),
+            needs_old_folder,
+            old_key,
+            ..self.first_invitation(&terms, registrar, leaves, region, guest)
+        };
+        let stub = InvitationRecord::new(terms, purpose);
+        let stub = InvitationRecord { follows, replaces: replaces.clone(), ..stub };
+        self.note_invitation(&identity, &stub)?;
+        Ok(Invited { invitation, purpose, replaces })
+    }
+
+    pub(crate) fn registrar_or_usual(&self, registrar: Option<String>) -> anyhow::Result<String> {
+        (registrar.or(self.settings.registrar.clone()))
+            .context("give --registrar the address at which `spectramesh admin serve` listens")
+    }
+
+    /// For the first node of a new lab.
+    pub(crate) fn first_invitation(
+        &self,
+        terms: &InvitationTerms,
+        registrar: String,
+        leaves: Vec<String>,
+        region: Option<String>,
+        guest: Credentials,
+    ) -> Invitation {
+        let is_unplaced = leaves.is_empty() && region.is_none();
+        Invitation {
             version: VERSION,
             lab: terms.lab.clone(),
             registrar,
             directory: self.replicas.in_use(),
-            leaves,
+            leaves: if is_unplaced { self.settings.leaves.clone() } else { leaves },
             region,
             hosts: terms.hosts.clone(),
-            peers: standing.nodes_beside(node).len().max(follows.is_some().into()),
-            needs_old_folder,
-            old_key,
-            guest: authority.issue(&identity, &[])?,
-        };
+            peers: 0,
+            needs_old_folder: false,
+            old_key: None,
+            guest,
+        }
+    }
+
+    /// From now on the registrar honours it.
+    pub(crate) fn note_invitation(
+        &self,
+        guest: &Identity,
+        stub: &InvitationRecord,
+    ) -> anyhow::Result<()> {
         // Revoking the node by name then withdraws its invitation too.
-        self.note_issued(&identity, &[])?;
-        let stub = InvitationRecord {
-            terms,
-            made: Made::At(SystemTime::now()),
-            follows,
-            purpose: Some(purpose),
-            replaces: replaces.clone(),
-            redeemed: None,
-        };
-        self.write_toml(&self.record("invitations", identity.serial), &stub)?;
-        Ok(Invited { invitation, purpose, replaces })
+        self.note_issued(guest, &[])?;
+        self.write_toml(&self.record("invitations", guest.serial), stub)
     }
 
     fn has_certified(&self, lab: &str) -> anyhow::Result<bool> {

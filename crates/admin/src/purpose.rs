@@ -19,7 +19,7 @@ pub enum Purpose {
 }
 
 /// What the invitation is good for. They stay with the administrator.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct InvitationTerms {
     pub lab: String,
     pub node: String,

@@ -52,18 +52,20 @@ impl AdminFolder {
         Ok(directory.set_group(group, names, true).await?)
     }
 
-    /// Afterwards no token works under this name, and it is in no group.
-    pub async fn revoke_researcher(&self, name: &str) -> anyhow::Result<()> {
+    /// Afterwards no token works under these names, and they are in no group.
+    pub async fn revoke_researchers(&self, names: &[String]) -> anyhow::Result<()> {
         let (directory, given) = (self.directory().await?, self.given_tokens()?);
-        match directory.revoke_researcher(name).await {
-            Err(DirectoryError::UnknownResearcher(_)) if given.has(name)? => {}
-            outcome => outcome?,
-        }
-        directory.revoke_tokens(name, given.hashes_of(name)?).await?;
-        directory.dismiss_by_name(name).await?;
-        // Another administrator may have added the name, and this folder must not give it again.
-        if !given.has(name)? {
-            self.note_researcher(name, None)?;
+        for name in names {
+            match directory.revoke_researcher(name).await {
+                Err(DirectoryError::UnknownResearcher(_)) if given.has(name)? => {}
+                outcome => outcome?,
+            }
+            directory.revoke_tokens(name, given.hashes_of(name)?).await?;
+            directory.dismiss_by_name(name).await?;
+            // Another administrator may have added the name, and this folder must not give it again.
+            if !given.has(name)? {
+                self.note_researcher(name, None)?;
+            }
         }
         Ok(())
     }

@@ -90,6 +90,8 @@ impl Revocation {
             }
             // It is recorded before its token, so a gateway that lacks it lacks the token too.
             Revocation::Expiry(..) => Some(Vec::new()),
+            // A gateway that lacks it only ends the token sooner.
+            Revocation::Extension(..) => Some(Vec::new()),
             Revocation::Panels(..) | Revocation::Opened(_) => Some(Vec::new()),
             // The labs are counted.
             Revocation::Member(..) => Some(Vec::new()),

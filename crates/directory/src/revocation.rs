@@ -55,6 +55,9 @@ pub enum Revocation {
     /// A retirement of this lab came back without its deposit. No gateway can tell which number that
     /// had, so the lab is searched only while it has confirmed its records.
     Unplaced(LabId),
+    /// The token of this hash works until this time, if that is after its [expiry](Self::Expiry).
+    /// It revives no token that was revoked or replaced. Since level 17.
+    Extension([u8; 32], u64),
 }
 
 /// A removal that the administrator can undo.
@@ -85,6 +88,7 @@ impl Revocation {
             | Revocation::Panels(..)
             | Revocation::Opened(_)
             | Revocation::Unplaced(_) => keepers::LEVEL,
+            Revocation::Extension(..) => Level::THIRD,
             _ => Level::FIRST,
         }
     }
@@ -157,10 +161,14 @@ pub(crate) fn in_force<T>(all: &BTreeMap<Revocation, T>, subject: &Exclusion) ->
 
 /// The time at which the token of this hash ends, if `all` has one.
 pub(crate) fn expiry_of<T>(all: &BTreeMap<Revocation, T>, token: [u8; 32]) -> Option<u64> {
-    match all.range(Revocation::Expiry(token, 0)..=Revocation::Expiry(token, u64::MAX)).next() {
-        Some((Revocation::Expiry(_, time), _)) => Some(*time),
-        _ => None,
-    }
+    let times = |kind: fn([u8; 32], u64) -> Revocation| {
+        all.range(kind(token, 0)..=kind(token, u64::MAX)).map(|(record, _)| match record {
+            Revocation::Expiry(_, time) | Revocation::Extension(_, time) => *time,
+            _ => unreachable!("the range holds only one kind of record"),
+        })
+    };
+    let first = times(Revocation::Expiry).next()?;
+    Some(times(Revocation::Extension).fold(first, u64::max))
 }
 
 /// The highest level among `all`.

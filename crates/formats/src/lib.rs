@@ -29,7 +29,9 @@ mod formula_guard;
 mod identifications;
 mod input;
 mod inspection;
+mod lab_list;
 mod lines;
+mod member_list;
 pub mod mgf;
 mod msp;
 mod mzml;
@@ -70,6 +72,7 @@ pub use identifications::{
     least_confident_margin, path_as_text, run_in, run_path, run_stem,
 };
 pub use inspection::{Inspection, inspect};
+pub use lab_list::{LabList, ListedLab};
 pub use people::{People, Person};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,

@@ -4,15 +4,26 @@ use std::io::Read;
 use std::path::Path;
 
 use crate::FileError;
-use crate::problem::{Fault, Finding};
-use crate::sheet::{Header, Opened, Sheet, saved_by_hand};
+use crate::member_list::{Columns, List};
 
-/// All folded. A sheet that has both a user name and a name has the full name in the second.
-const NAME: &str = "username user login researcher name";
+const COLUMNS: Columns<5> = Columns {
+    titles: [
+        // A sheet that has both a user name and a name has the full name in the second.
+        "username user login researcher name",
+        EMAIL,
+        "groups group",
+        EXPIRES,
+        "token",
+    ],
+    name_otherwise: EMAIL,
+    // Only the file that the administrator gets has tokens.
+    used: 4,
+    never_values: &["name username email emailaddress groups", EXPIRES],
+    if_nameless: "it has no column called name or email; save it as CSV, with a first row such as \
+                  name,email,groups,expires",
+};
 const EMAIL: &str = "email emailaddress mail";
-const GROUPS: &str = "groups group";
 const EXPIRES: &str = "expires expiry expirydate expiration expirationdate validuntil";
-const TOKEN: &str = "token";
 
 /// The cells of one row. Those that it lacks are empty.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -38,70 +49,17 @@ impl People {
     }
 
     fn read_from(input: impl Read + Send, file: &str, most: usize) -> Result<People, FileError> {
-        let unreadable = |reason: String| FileError::Unreadable { file: file.to_owned(), reason };
-        let faulty = |mut finding: Finding| {
-            // A last row that was typed by hand may be short.
-            if matches!(finding.fault, Fault::CutOff) {
-                finding.fault = Fault::EndMayBeCut;
-            }
-            finding.in_sheet(file)
-        };
-        let name_in = |header: &Header| header.column(NAME).or(header.column(EMAIL));
-        // A wrong delimiter leaves one cell, which is a name only if there is one column.
-        let is_header = |header: &Header| {
-            name_in(header).is_some_and(|it| !header.written[it].contains([',', ';']))
-        };
-        let opened = Sheet::open(saved_by_hand(input, file)?, is_header, |_| false);
-        let Opened::Sheet(mut sheet) = opened.map_err(faulty)? else {
-            return Err(unreadable(
-                "it has no column called name or email; save it as CSV, with a first row such as \
-                 name,email,groups,expires"
-                    .into(),
-            ));
-        };
-        // Spreadsheets and editors often leave out the last line break.
-        sheet.is_whole = |_| true;
-        // R quotes its headers. Anybody else's first cell may be a staff number.
-        if !sheet.is_quoted {
-            sheet.deny_row_names();
-        }
-        let name = name_in(&sheet.header);
-        let [email, groups, expires, token] =
-            [EMAIL, GROUPS, EXPIRES, TOKEN].map(|names| sheet.header.column(names));
-        let is_unread = |(place, title): &(usize, &String)| {
-            !title.is_empty() && ![name, email, groups, expires].contains(&Some(*place))
-        };
-        let unread = sheet.header.written.iter().enumerate().filter(is_unread);
-        let unread_columns = unread.map(|(_, title)| title.clone()).collect();
-        let own = sheet.header.folded.clone();
-        sheet.heads_another = Box::new(move |line| {
-            let as_name = name.and_then(|at| line.folded.get(at)).filter(|it| !it.is_empty());
-            heads_another(line, name == Some(0) || as_name.is_none_or(|it| own.contains(it)))
+        let List { rows, unread_columns } = COLUMNS.read(input, file, most)?;
+        let rows = rows.into_iter().map(|(line, [name, email, groups, expires, token])| Person {
+            line,
+            name,
+            email,
+            groups,
+            expires,
+            token,
         });
-        let mut rows = Vec::new();
-        while let Some(row) = sheet.next().map_err(faulty)? {
-            if row.is_named() && row.is_short() {
-                return Err(faulty(Finding::between_entries(Fault::OtherColumns, Some(row.line))));
-            }
-            if rows.len() == most {
-                return Err(unreadable(format!("it has more than {most} rows; split it")));
-            }
-            let [name, email, groups, expires, token] = [name, email, groups, expires, token]
-                .map(|column| row.text(column).unwrap_or_default().trim().to_owned());
-            rows.push(Person { line: row.line, name, email, groups, expires, token });
-        }
-        Ok(People { rows, unread_columns })
+        Ok(People { rows: rows.collect(), unread_columns })
     }
-}
-
-/// Some titles alone may be values, as in a group or a position called `researcher`. Those count
-/// only in the first cell, if `first_tells`. No header has an address.
-fn heads_another(line: &Header, first_tells: bool) -> bool {
-    let titles = [NAME, EMAIL, GROUPS, EXPIRES, TOKEN].map(|names| line.column(names));
-    let has_titles = titles.iter().flatten().count() > 1
-        || first_tells && titles[0] == Some(0)
-        || line.column("name username email emailaddress groups").or(titles[3]).is_some();
-    has_titles && !line.written.iter().any(|cell| cell.contains('@') && !cell.contains(' '))
 }
 
 #[cfg(test)]

@@ -3,20 +3,20 @@
 //! The tokens are saved before the directory hears of them, and the directory passes over a token
 //! that it has been given before. So a command that was cut short anywhere can be repeated.
 
+mod extending;
 mod rows;
 mod token_file;
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use directory::{
-    Absence, Absentees, Admission, DirectoryError, Entrant, MAX_ENTRANTS, NewResearcher,
-};
-use formats::People;
+use directory::{Absence, Absentees, Admission, DirectoryError, Entrant, NewResearcher};
 
-use self::rows::{Faults, Row};
+pub use self::extending::Extension;
+use self::rows::Row;
 use self::token_file::TokenFile;
+use crate::row_faults::Faults;
 use crate::{AdminFolder, Token};
 
 pub struct Intake {
@@ -66,14 +66,33 @@ impl AdminFolder {
         }
     }
 
+    /// The researchers whom the sheet lacks, and who are in none of the `kept_groups`.
+    pub async fn missing_from(
+        &self,
+        sheet: &Path,
+        kept_groups: &[String],
+    ) -> anyhow::Result<Vec<String>> {
+        let (rows, _) = rows::read(sheet, &[])?;
+        // Other capitals are a fault of the row, and no sign that somebody has left.
+        let listed = BTreeSet::from_iter(rows.iter().map(|row| row.name.to_ascii_lowercase()));
+        let mut all = self.directory().await?.researchers().await?;
+        for group in kept_groups {
+            ensure!(
+                all.iter().any(|one| one.groups.contains(group)),
+                "nobody is in a group named {group}; correct --keep-group, or leave it out"
+            );
+        }
+        all.retain(|one| !listed.contains(&one.name.to_ascii_lowercase()));
+        all.retain(|one| !one.groups.iter().any(|group| kept_groups.contains(group)));
+        Ok(all.into_iter().map(|one| one.name).collect())
+    }
+
     async fn take_in(
         &self,
         intake: &Intake,
         folder_lacks_names: bool,
     ) -> anyhow::Result<IntakeReport> {
-        let People { rows, unread_columns } = People::read(&intake.sheet, MAX_ENTRANTS)?;
-        ensure!(!rows.is_empty(), "{} lists nobody", intake.sheet.display());
-        let rows = rows::check(rows, &intake.groups)?;
+        let (rows, unread_columns) = rows::read(&intake.sheet, &intake.groups)?;
         let _alone = self.lock()?;
         let mut tokens = TokenFile::open(&intake.tokens)?;
         let (directory, given) = (self.directory().await?, self.given_tokens()?);
@@ -155,7 +174,7 @@ impl AdminFolder {
             groups.retain(|group| !(is_repeated && absentees.was_removed_from(name, group)));
             entrants.push(Entrant { admission, groups });
         }
-        faults.into_result()?;
+        faults.into_result("nobody was added")?;
         directory::check_entrants(&entrants)?;
 
         tokens.save()?;

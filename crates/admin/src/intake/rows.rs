@@ -1,15 +1,15 @@
 //! Checking a sheet's rows, so that all its faults are named at once.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fmt::Display;
+use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
-use directory::{ResearcherSummary, check_name};
-use formats::Person;
+use anyhow::{Context, ensure};
+use directory::{MAX_ENTRANTS, ResearcherSummary, check_name};
+use formats::{People, Person};
 use time::format_description::well_known::Iso8601;
 use time::{Date, Duration, UtcDateTime};
 
-const MOST_FAULTS_SHOWN: usize = 20;
+use crate::row_faults::{Faults, quoted};
 
 pub(super) struct Row {
     pub line: u64,
@@ -57,11 +57,13 @@ fn end_of_day(cell: &str) -> anyhow::Result<u64> {
     Ok(end.unix_timestamp().try_into().unwrap_or(0))
 }
 
-fn quoted(cell: &str) -> String {
-    format!("{:?}", String::from_iter(cell.chars().take(80)))
-}
-
-pub(super) fn check(people: Vec<Person>, common_groups: &[String]) -> anyhow::Result<Vec<Row>> {
+/// The rows, and the titles of the columns that were not read.
+pub(super) fn read(
+    sheet: &Path,
+    common_groups: &[String],
+) -> anyhow::Result<(Vec<Row>, Vec<String>)> {
+    let People { rows: people, unread_columns } = People::read(sheet, MAX_ENTRANTS)?;
+    ensure!(!people.is_empty(), "{} lists nobody", sheet.display());
     let (mut rows, mut faults, mut lines) = (Vec::new(), Faults::default(), HashMap::new());
     for person in people {
         let line = person.line;
@@ -75,40 +77,15 @@ pub(super) fn check(people: Vec<Person>, common_groups: &[String]) -> anyhow::Re
             },
         }
     }
-    faults.into_result().map(|()| rows)
-}
-
-#[derive(Default)]
-pub(super) struct Faults {
-    lines: Vec<String>,
-    has_taken_name: bool,
+    faults.into_result("nobody was added").map(|()| (rows, unread_columns))
 }
 
 impl Faults {
-    pub fn note(&mut self, line: u64, fault: impl Display) {
-        self.lines.push(format!("  line {line}: {fault}"));
-    }
-
-    pub fn note_taken(&mut self, row: &Row) {
+    pub(super) fn note_taken(&mut self, row: &Row) {
         self.note(row.line, format_args!("somebody has or had the name {}", row.name));
-        self.has_taken_name = true;
-    }
-
-    pub fn into_result(mut self) -> anyhow::Result<()> {
-        if self.lines.is_empty() {
-            return Ok(());
-        }
-        if self.lines.len() > MOST_FAULTS_SHOWN {
-            let more = self.lines.split_off(MOST_FAULTS_SHOWN).len();
-            self.lines.push(format!("  and {more} more"));
-        }
-        if self.has_taken_name {
-            self.lines.push(
-                "Give a new person another name. If they are the same people, pass --skip-existing \
-                 to leave them as they are, or --replace to give them new tokens."
-                    .to_owned(),
-            );
-        }
-        bail!("nobody was added, because of these rows:\n{}", self.lines.join("\n"))
+        self.advice = Some(
+            "Give a new person another name. If they are the same people, pass --skip-existing to \
+             leave them as they are, or --replace to give them new tokens.",
+        );
     }
 }

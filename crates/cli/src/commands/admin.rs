@@ -1,8 +1,10 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
 mod drain;
+mod extend_tokens;
 mod found;
 mod groups;
+mod invitations;
 mod invite;
 mod log;
 mod metrics;
@@ -85,10 +87,21 @@ enum Task {
     /// No new machine can join under a member's name, unless --add-node, --replace or the member's own
     /// --contact shows that you mean that member.
     Invite(invite::Invite),
+    /// Write an invitation for every new lab in a sheet, or for none if a row is faulty.
+    ///
+    /// It is safe to repeat. Members, and labs whose invitations still work, are passed over.
+    InviteLabs(invitations::InviteLabs),
+    /// List the invited labs and nodes that have not joined.
+    Invitations(invitations::Invitations),
     /// Give a researcher a token, which is printed once.
     AddResearcher(researchers::Newcomer),
     /// Give a token to everybody in a sheet, or to nobody if a row is faulty. It is safe to repeat.
+    ///
+    /// With --sync, it exits with 3 if a gateway has not confirmed the revocations, or too few nodes have
+    /// saved them.
     AddResearchers(researchers::Newcomers),
+    /// Let researchers' tokens last longer. Their secrets stay the same.
+    ExtendTokens(extend_tokens::ExtendTokens),
     /// List what was done with this folder: when, by whom, and how it ended.
     Log(log::Log),
     /// List the researchers, with their groups and the times at which their tokens end.
@@ -224,6 +237,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         task,
         Task::Researchers { .. }
             | Task::Groups { .. }
+            | Task::Invitations(_)
             | Task::Log(_)
             | Task::Metrics(_)
             | Task::CheckRemovals
@@ -274,7 +288,7 @@ async fn carry_out(
         | Task::RevokeCertificate { .. } => true,
         Task::SuspendLab(_) | Task::RevokeLab(_) => true,
         Task::AddResearcher(newcomer) => newcomer.replace,
-        Task::AddResearchers(newcomers) => newcomers.replace,
+        Task::AddResearchers(newcomers) => newcomers.replace || newcomers.sync,
         _ => false,
     };
     let era_of_removal = if removes { Some(folder()?.era().await) } else { None };
@@ -321,8 +335,11 @@ async fn carry_out(
         }
         Task::Metrics(metrics) => metrics.serve(folder()?).await?,
         Task::Invite(invite) => invite.write(&folder()?).await?,
+        Task::InviteLabs(labs) => *subjects = labs.invite(&folder()?).await?,
+        Task::Invitations(list) => list.print(&folder()?).await?,
+        Task::ExtendTokens(tokens) => *subjects = tokens.extend(&folder()?).await?,
         Task::AddResearcher(newcomer) => newcomer.add(&folder()?).await?,
-        Task::AddResearchers(newcomers) => *subjects = newcomers.add(&folder()?).await?,
+        Task::AddResearchers(newcomers) => newcomers.run(&folder()?, subjects).await?,
         Task::Log(log) => log.print(&folder()?, &ActLog::in_folder(path))?,
         Task::Researchers { json } => {
             researchers::print(directory().await?.researchers().await?, json)?
@@ -341,7 +358,7 @@ async fn carry_out(
         }
         Task::Groups { json } => print_groups(&directory().await?.roster().await?.groups, json),
         Task::RevokeResearcher { name } => {
-            folder()?.revoke_researcher(&name).await?;
+            folder()?.revoke_researchers(std::slice::from_ref(&name)).await?;
             println!("Revoked the token of {name}.");
         }
         Task::SuspendLab(LabToRemove { name, forgotten }) => {

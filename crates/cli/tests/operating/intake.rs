@@ -1,7 +1,9 @@
 //! Many researchers from a sheet, and the log of what the administrator did.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
@@ -20,7 +22,7 @@ impl Operator {
         row.rsplit(',').next().unwrap().to_owned()
     }
 
-    fn list(&self, command: &str, field: &str) -> Vec<Value> {
+    pub fn list(&self, command: &str, field: &str) -> Vec<Value> {
         let all: Value = serde_json::from_str(&self.run(command)).unwrap();
         all[field].as_array().unwrap().clone()
     }
@@ -119,4 +121,73 @@ async fn one_faulty_row_adds_nobody() {
     operator.await_status(&operator.token_in("new.csv", "ada"), 200).await;
     operator.await_status(&old, 401).await;
     operator.await_status(&operator.token_in("tokens.csv", "bo"), 401).await;
+}
+
+#[tokio::test]
+async fn a_sync_lists_those_who_have_left_and_revokes_them_only_when_told_to() {
+    let operator = Operator::of_labs(1).await;
+    operator.write_people("ada\nbo;;hill\ncy\n");
+    operator.run(ADD);
+    let robot = operator.run("admin add-researcher robot --group services");
+    let (ada, bo) = (operator.token_in("tokens.csv", "ada"), operator.token_in("tokens.csv", "bo"));
+    fs::remove_file(operator.path("tokens.csv")).unwrap();
+    let (sync, before) = (format!("{ADD} --sync --keep-group services"), operator.researchers());
+
+    operator.write_people("ada\ndee\n");
+    let asked = operator.command(&sync).stdin(Stdio::null()).output().unwrap();
+    let listed = String::from_utf8(asked.stdout).unwrap();
+    assert!(!asked.status.success() && listed.contains("  bo\n  cy\n"), "{listed}");
+    assert!(!listed.contains("ada") && !listed.contains("robot"), "{listed}");
+    assert!(operator.fail(&format!("{sync},servces --yes")).contains("servces"));
+    for (rows, words) in [("", "lists nobody"), ("Ada\n", "added as ada"), ("A B\n", "line 2")] {
+        operator.write_people(rows);
+        assert!(operator.fail(&format!("{sync} --yes")).contains(words));
+    }
+    assert_eq!(operator.researchers(), before);
+
+    operator.write_people("ada\ndee\n");
+    let mut answered = operator.command(&sync).stdin(Stdio::piped()).spawn().unwrap();
+    answered.stdin.take().unwrap().write_all(b"y\n").unwrap();
+    assert!(answered.wait().unwrap().success());
+    let names = || Vec::from_iter(operator.researchers().iter().map(|it| it["name"].clone()));
+    assert_eq!(names(), ["ada", "dee", "robot"]);
+    operator.await_status(&bo, 401).await;
+    for token in [ada, robot, operator.token_in("tokens.csv", "dee")] {
+        operator.await_status(&token, 200).await;
+    }
+    assert_eq!(operator.list("admin log cy --json", "acts").len(), 2);
+
+    // An old sheet lets nobody back in, and there is nothing to ask.
+    operator.write_people("ada\nbo\ndee\n");
+    operator.run(&sync);
+    assert_eq!(names(), ["ada", "dee", "robot"]);
+}
+
+#[tokio::test]
+async fn an_extended_token_works_again_unless_it_was_revoked() {
+    let operator = Operator::of_labs(1).await;
+    let folder = admin::AdminFolder::open(&operator.path("mesh")).unwrap();
+    let expired = async |name| folder.add_researcher(name, false, Some(1)).await.unwrap().secret;
+    let (ada, bo) = (expired("ada").await, expired("bo").await);
+    // Once the gateways know the last token, they know the others too.
+    operator.await_status(&operator.run("admin add-researcher cy"), 200).await;
+    operator.await_status(&ada, 401).await;
+    operator.run("admin revoke-researcher bo");
+    let before = operator.researchers();
+    for name in ["bo", "nobody"] {
+        let complaint = operator.fail(&format!("admin extend-tokens ada {name} --expires 9"));
+        assert!(complaint.contains(&format!("named {name}")), "{complaint}");
+    }
+    assert_eq!(operator.researchers(), before);
+
+    operator.run("admin extend-tokens ada --expires 9");
+    operator.await_status(&ada, 200).await;
+    operator.write_people("ada;;;2231-12-31\nbo;;;2231-12-31\ncy;;;2231-12-31\n");
+    operator.run("admin extend-tokens --sheet people.csv");
+    operator.run("admin extend-tokens ada --expires 9");
+    let ends = Vec::from_iter(operator.researchers().iter().map(|it| it["expires"].clone()));
+    assert_eq!(ends[..2], [json!("2232-01-01T00:00:00Z"), Value::Null]);
+    operator.await_status(&bo, 401).await;
+    operator.run("admin revoke-researcher ada");
+    operator.await_status(&ada, 401).await;
 }

@@ -7,6 +7,7 @@ mod held_files;
 mod hostile_labs;
 mod intake;
 mod joining;
+mod lab_intake;
 mod lost_keys;
 mod metrics;
 mod names;

@@ -69,6 +69,11 @@ impl Absentees {
         }
     }
 
+    /// The hash of the latest token of this name, which may have ended.
+    pub fn last_token(&self, name: &str) -> Option<[u8; 32]> {
+        self.last_tokens.get(name).copied()
+    }
+
     /// Whether anybody has or had the name.
     pub fn is_taken(&self, name: &str) -> bool {
         self.last_tokens.contains_key(name)

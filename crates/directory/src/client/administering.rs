@@ -52,6 +52,12 @@ impl DirectoryClient {
         self.record_revocations(hashes.into_iter().map(Revocation::Token).collect()).await
     }
 
+    /// Each token's hash comes with its later end, in seconds since 1970. It needs level 17.
+    pub async fn extend_tokens(&self, all: Vec<([u8; 32], u64)>) -> Result<(), DirectoryError> {
+        let records = all.into_iter().map(|(token, end)| Revocation::Extension(token, end));
+        self.record_revocations(records.collect()).await
+    }
+
     /// Those whose tokens are not revoked, in order of name. Linearizable.
     pub async fn researchers(&self) -> Result<Vec<ResearcherSummary>, DirectoryError> {
         match self.call(Request::Researchers).await? {

@@ -91,6 +91,25 @@ fn groups_that_a_backup_brings_back_end_even_if_the_name_was_given_again_meanwhi
 }
 
 #[test]
+fn an_extension_only_puts_an_end_off_and_outlasts_a_restore() {
+    let brief = Admission { expires: Some(77), ..admission("bo", "brief", false) };
+    let mut backup =
+        after(&backup(), [Command::AdmitResearcher(brief), admit("cy", "lasting", false)]);
+    let extend =
+        |token, end| Command::RevokeAgain(vec![Revocation::Extension(token_hash(token), end)]);
+    let ends = |state: &State| Vec::from_iter(state.researchers().iter().map(|one| one.expires));
+    assert!(backup.check_level_of(&extend("brief", 99)).is_err());
+    let unchanged = after(&backup, [extend("brief", 5), extend("lasting", 99)]);
+    assert_eq!(ends(&unchanged), [None, Some(77), None]);
+    let extended = after(&backup, [extend("brief", 99), extend("brief", 88)]);
+    assert_eq!(ends(&extended), [None, Some(99), None]);
+    give_back(&mut backup, heard(&extended));
+    assert_eq!(ends(&backup), [None, Some(99), None]);
+    let revoked = after(&extended, [Command::DismissResearcher("bo".into()), extend("brief", 111)]);
+    assert_eq!(ends(&revoked), [None, None]);
+}
+
+#[test]
 fn no_page_has_a_token_before_its_end() {
     let brief = Admission { expires: Some(77), ..admission("bo", "brief", false) };
     let state = after(&backup(), [Command::AdmitResearcher(brief)]);

@@ -191,6 +191,7 @@ impl State {
             Revocation::Level(_) => self.note_members(),
             Revocation::Member(id, name, contact) => self.recall_member(id, name, contact),
             Revocation::TakenName(_) | Revocation::Expiry(..) | Revocation::Replaced(_) => {}
+            Revocation::Extension(..) => {}
             Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
             Revocation::Token(hash) => {
                 let owner = self.researchers.iter().find(|(_, one)| one.token_hash == hash);

@@ -58,11 +58,17 @@ impl DirectoryCache {
         self.groups_by_name.get(researcher).cloned().unwrap_or_default()
     }
 
-    /// Takes rights away, whatever way the records came by. Only a page of the directory gives any back.
+    /// Takes rights away, whatever way the records came by. Only the directory itself gives any back,
+    /// since no notice has an extension.
     pub fn enforce(&mut self, new: &[&Revocation], held: &HeldRevocations) {
         for record in new {
             match record {
                 Revocation::Token(hash) => _ = self.names_by_token.remove(hash),
+                Revocation::Extension(hash, _) => {
+                    if let Some((_, expiry)) = self.names_by_token.get_mut(hash) {
+                        *expiry = held.expiry_of(*hash).map(Duration::from_secs);
+                    }
+                }
                 Revocation::Excluded(subject, _) if !held.excludes(subject) => {}
                 Revocation::Excluded(Exclusion::Suspension(lab), _) => {
                     self.view.set_suspended(*lab, true)

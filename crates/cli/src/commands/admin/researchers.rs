@@ -10,6 +10,7 @@ use time::{Duration, UtcDateTime};
 
 use super::groups::Lift;
 use super::log::in_brackets;
+use crate::confirmation::Confirmation;
 
 #[derive(clap::Args)]
 pub struct Newcomer {
@@ -71,22 +72,67 @@ pub struct Newcomers {
     /// stop working.
     #[arg(long)]
     pub replace: bool,
+    /// Also revoke every researcher whom the sheet lacks. It lists them, and asks first. Those who are
+    /// in the sheet already stay as they are, unless you pass --replace.
+    #[arg(long)]
+    pub sync: bool,
+    /// With --sync, revoke nobody who is in this group. Repeat the flag for several.
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "sync")]
+    keep_group: Vec<String>,
+    #[command(flatten)]
+    confirmation: Confirmation,
 }
 
 impl Newcomers {
-    /// Returns those who got a token.
-    pub async fn add(self, folder: &AdminFolder) -> anyhow::Result<Vec<String>> {
-        let Newcomers { sheet, tokens, group: groups, expires, skip_existing, replace } = self;
+    /// `changed` gets those who were added or revoked.
+    pub async fn run(self, folder: &AdminFolder, changed: &mut Vec<String>) -> anyhow::Result<()> {
+        let mut leavers = Vec::new();
+        if self.sync {
+            leavers = folder.missing_from(&self.sheet, &self.keep_group).await?;
+            println!("Researchers whom the sheet lacks, to be revoked: {}.", leavers.len());
+            leavers.iter().for_each(|name| println!("  {name}"));
+        }
+        if !leavers.is_empty() {
+            self.confirmation.ask("Revoke their tokens, and take them out of all groups?")?;
+        }
+        // First, so that a sheet which is refused revokes nobody.
+        let dead = self.add(folder, changed).await?;
+        if !leavers.is_empty() {
+            changed.extend(leavers.clone());
+            folder.revoke_researchers(&leavers).await.context(
+                "the newcomers were added, but not all of the others were revoked; repeat the command",
+            )?;
+            println!("Revoked: {}.", leavers.len());
+        }
+        ensure!(
+            dead.is_empty(),
+            "the rest is done, but some tokens in {} have been revoked, and no command revives \
+             one{}. Those people have another token. If they do not hold that one, give them a new one \
+             with --replace and a new file of tokens",
+            self.tokens.display(),
+            in_brackets(&dead)
+        );
+        Ok(())
+    }
+
+    /// Returns those whose tokens in the file are dead.
+    async fn add(
+        &self,
+        folder: &AdminFolder,
+        changed: &mut Vec<String>,
+    ) -> anyhow::Result<Vec<String>> {
+        let (sheet, tokens, groups) = (self.sheet.clone(), self.tokens.clone(), self.group.clone());
         groups
             .iter()
             .try_for_each(|group| directory::check_name(group))
             .context("--group is wrong")?;
-        let taken_names = match (replace, skip_existing) {
+        let taken_names = match (self.replace, self.skip_existing || self.sync) {
             (true, _) => TakenNames::Replace,
             (_, true) => TakenNames::Skip,
             _ => TakenNames::Refuse,
         };
-        let intake = Intake { sheet, tokens, groups, expires: end_after(expires)?, taken_names };
+        let intake =
+            Intake { sheet, tokens, groups, expires: end_after(self.expires)?, taken_names };
         let IntakeReport { added, repeated, skipped, differing, dead, unread_columns } =
             folder.add_researchers(&intake).await?;
         let file = intake.tokens.display();
@@ -104,29 +150,25 @@ impl Newcomers {
         if !differing.is_empty() {
             eprintln!(
                 "warning: some were added before, and are revoked or lack the groups or the date of \
-                 their row{}. Use `admin add-to-group`, or --replace with a new file of tokens.",
+                 their row{}. Use `admin add-to-group` or `admin extend-tokens`, or --replace with a new file of tokens.",
                 in_brackets(&differing)
             );
         }
-        if !unread_columns.is_empty() {
-            eprintln!(
-                "warning: some columns were not read{}.",
-                client::printable(&in_brackets(&unread_columns))
-            );
-        }
-        ensure!(
-            dead.is_empty(),
-            "the rest is done, but some tokens in {file} have been revoked, and no command revives \
-             one{}. Those people have another token. If they do not hold that one, give them a new one \
-             with --replace and a new file of tokens",
-            in_brackets(&dead)
-        );
-        Ok(added)
+        warn_of_unread(&unread_columns);
+        changed.extend(added);
+        Ok(dead)
+    }
+}
+
+pub fn warn_of_unread(columns: &[String]) {
+    if !columns.is_empty() {
+        let titles = in_brackets(columns);
+        eprintln!("warning: some columns were not read{}.", client::printable(&titles));
     }
 }
 
 /// In seconds since 1970.
-fn end_after(days: Option<u16>) -> anyhow::Result<Option<u64>> {
+pub fn end_after(days: Option<u16>) -> anyhow::Result<Option<u64>> {
     let end = days.map(|days| UtcDateTime::now() + Duration::days(days.into()));
     Ok(end.map(|end| end.unix_timestamp().try_into()).transpose()?)
 }
