@@ -1,6 +1,7 @@
 """The episode `upgrade_mishaps`: an upgrade in which machines are down, cut off or restored at the worst times."""
 import time
 
+from .spans import FRESH
 from .upgrade import Upgrade
 
 
@@ -63,6 +64,14 @@ class Mishaps(Upgrade):
             self.spoil("empty", name, 1, self.own())
 
     def restore_labs_machine(self, name):
-        self.left_old.append(name)
+        """Its lab has been wholly new at the new level. If that level has a format of the log, the old binary cannot copy the later deposits."""
         self.mesh.nodes[name]["argv"][0] = self.mesh.binary
-        self.spoil("old", name, 1, self.own())
+        self.spawn(self.spoil, "old", name, 1, self.own())
+        if self.mesh.layout["has_made_up_level"]:
+            self.left_old.append(name)
+        else:
+            names_the_step = lambda: "run the release that wrote it" in str(self.mesh.health(name)["body"])
+            self.expect(self.wait(60, names_the_step), "UPG-4", f"the old {name} does not say what it lacks: {self.mesh.health(name)['body']}")
+            time.sleep(2 * FRESH)  # It serves meanwhile, and must harm no answer.
+            self.switch([name], self.next_binary)
+        self.join()
