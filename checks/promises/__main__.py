@@ -128,6 +128,7 @@ def run(options):
         mesh.layout["is_upgraded"] = bool(options.upgrade)
         mesh.layout["has_made_up_level"] = bool(options.upgrade) and not options.upgrade_from
         mesh.layout["has_drills"] = options.drills
+        mesh.layout["has_replicates"] = data.has_replicates = options.replicates
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
         record.note_thread_errors()
@@ -198,6 +199,7 @@ def main():
     parser.add_argument("--mishaps", action="store_true", help="with --upgrade: machines are down, cut off or restored around the rise of the level")
     parser.add_argument("--records", action="store_true", help="with --upgrade: contexts and whole runs, and sealed deposits are corrected, replaced and withdrawn")
     parser.add_argument("--drills", action=argparse.BooleanOptionalAction, help="every fourth search starts from too high a guess; by default in --short, and in parts 1, 3 and 4")
+    parser.add_argument("--replicates", action="store_true", help="a few peptides have most of the spectra, so labs have fragment indexes with families")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
     parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")

@@ -35,6 +35,7 @@ class History:
             for event in events(path):
                 self.events[event["event"]].append(event)
         data.has_unidentified = self.of("mesh")[0]["layout"].get("has_unidentified", False)
+        data.has_replicates = self.of("mesh")[0]["layout"].get("has_replicates", False)
         self.index()
         self.oracle = Oracle(self.names)
         self.dates = {}  # What the first sighting of each deposit said.

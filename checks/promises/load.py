@@ -14,6 +14,7 @@ from urllib.parse import quote, urlsplit
 from ..harness.wire import Session, stamp_arrivals
 from . import data
 from .contexts import FILTERS
+from .replicates import RESEARCHERS
 from .sequences import bare
 from .wire import Record
 
@@ -80,7 +81,7 @@ class Client:
         return ask
 
     def lookup(self):
-        peptide = data.marker(self.aims(1)[0])[1] if self.rng.random() < 0.4 else data.peptide(self.rng.randrange(data.FAMILIES * data.MEMBERS * 3))
+        peptide = data.marker(self.aims(1)[0])[1] if self.rng.random() < 0.4 else data.any_peptide(self.rng)
         return {"kind": "lookup", "peptide": peptide, "deadline_ms": self.rng.choice([1000, 1000, 3000]), "scope": {}}
 
     def in_context(self):
@@ -141,7 +142,7 @@ class Client:
     def launch(self, ask, due):
         gateways = list(self.layout["gateways"])
         ask["gateway"] = gateway = self.rng.choice(gateways) if ask.get("gateway") is None else gateways[ask["gateway"]]
-        ask.setdefault("researcher", self.rng.randrange(3, len(self.layout["tokens"])))
+        ask.setdefault("researcher", self.rng.randrange(3, 3 + RESEARCHERS if data.has_replicates and ask["stream"] == "main" else len(self.layout["tokens"])))
         if self.flying[gateway] >= IN_FLIGHT:
             return
         request, link, idle = self.encode(ask), None, self.idle[gateway]

@@ -22,14 +22,21 @@ def prepare(keys, mzs, heights):
     return np.take_along_axis(position, order, 1), np.take_along_axis(weight, order, 1)
 
 
+def spread(starts, counts):
+    """For each number in these ranges: which range it is in, and the number."""
+    which = np.repeat(np.arange(len(counts)), counts)
+    return which, starts[which] + np.arange(len(which)) - (np.cumsum(counts) - counts)[which]
+
+
 def score(position, weight, options, positions, weights):
     """(millionths, matched peaks) of one query against rows of prepared spectra."""
     position, weight, rows, width = position[weight > 0], weight[weight > 0], len(positions), positions.shape[1]
     reach = rounded(position * options["fragment_ppm"] / 1e6) if "fragment_ppm" in options else rounded(np.float64(options.get("fragment_da", 0.02) * 1000))
-    near = np.abs(positions[:, None, :] - position[None, :, None]) <= np.broadcast_to(reach, position.shape)[None, :, None]
-    row, ours, theirs = np.nonzero(near & (weights[:, None, :] > 0))
+    lowest = np.searchsorted(position + reach, positions)  # The query's peaks that reach a library's peak lie side by side.
+    peak, ours = spread(lowest.ravel(), ((np.searchsorted(position - reach, positions, "right") - lowest) * (weights > 0)).ravel())
+    row, theirs = np.divmod(peak, width)
     product = weight[ours] * weights[row, theirs]
-    order = np.lexsort((theirs, ours, -product))
+    order = np.argsort(((row << 16) - product) * 4096 + ours * 64 + theirs, kind="stable")
     row, product, ours, theirs = row[order], product[order], (row * 64 + ours)[order], (row * width + theirs)[order]
     dot, matched = np.zeros(rows), np.zeros(rows, np.int64)
     while len(row):  # The greedy order takes every pair that comes first for both of its peaks.
@@ -53,7 +60,7 @@ class Oracle:
         self.lab_of = np.array([self.labs.index(lab) for lab, _ in self.deposits])
         self.number_of = np.array([number for _, number in self.deposits])
         pool, markers = data.pool(), [data.marker(names[deposit]) for deposit in self.deposits]
-        padded = lambda column: np.array([marker[column] + [0] * (data.PEAKS - 6) for marker in markers])
+        padded = lambda column: np.array([marker[column] + [0] * (pool.mz.shape[1] - 6) for marker in markers])
         unnamed, self.first_unnamed = np.arange(data.UNNAMED_POOL), data.POOL + len(markers)
         self.key = np.concatenate([pool.key, [marker[0] for marker in markers], pool.key[unnamed]])
         self.charge = np.concatenate([pool.charge, [2] * len(markers), pool.charge[unnamed] * (unnamed % 4 > 0)])
@@ -74,9 +81,7 @@ class Oracle:
 
     def copies(self, rows):
         """For each copy of these rows in any deposit: which of the rows it is, and where it stands in the list of copies."""
-        counts = self.copies_from[rows + 1] - self.copies_from[rows]
-        which = np.repeat(np.arange(len(rows)), counts)
-        return which, self.copies_from[rows][which] + np.arange(len(which)) - (np.cumsum(counts) - counts)[which]
+        return spread(self.copies_from[rows], self.copies_from[rows + 1] - self.copies_from[rows])
 
     @lru_cache(8000)
     def ranking(self, which, option_name):

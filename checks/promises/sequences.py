@@ -1,9 +1,15 @@
-"""The rule for look-ups of many sequences. Every peptide of ours has one form, which is its sequence and `data.UNWEIGHED`."""
-from . import data
+"""The rule for look-ups of many sequences. Every peptide of ours has one form, and no two have one sequence."""
+import re
+from functools import lru_cache
 
 
 def bare(peptide):
-    return peptide.removesuffix(data.UNWEIGHED)
+    return re.sub(r"\[.*?\]", "", peptide)
+
+
+@lru_cache(1)
+def forms(oracle):
+    return {bare(peptide): peptide for peptide in oracle.rows_of if peptide}
 
 
 def counts(h, ask, live):
@@ -14,7 +20,7 @@ def counts(h, ask, live):
     # Without a filter, or a correction under way, the two bounds are the same.
     bounds = [live & kept for kept in h.contexts.matching(ask)] if "where" in ask["scope"] else [live]
     for result in results:
-        form, rows = result["sequence"] + data.UNWEIGHED, result["labs"]
+        form, rows = forms(h.oracle).get(result["sequence"], result["sequence"]), result["labs"]
         right = [dict(h.oracle.holders(form, kept)) for kept in bounds]
         given = {row["lab"]: row["spectra"] for row in rows if row["spectra"]}
         if any(not right[0].get(lab, 0) <= given.get(lab, 0) <= right[-1].get(lab, 0) for lab in h.labs):
