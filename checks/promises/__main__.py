@@ -26,10 +26,11 @@ from . import capacity, contexts, cores, curators, data, inspector, known_bugs, 
 from .capacity import SHARES
 from .episodes import DRAWN
 from .history import LIGHT, History
-from .limits import LIMITED, Limits
+from .limits import LIMITED
 from .mesh import Mesh
 from .regions import REGIONAL
 from .scenes import STAGED
+from .strain import STRAINED, Strain, first_size
 from .volumes import SEALED
 from .wire import Record, events
 
@@ -42,11 +43,12 @@ PARTS = {
     3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "short_of_a_replica", "leaving"],
     4: REGIONAL,
     5: SEALED,
+    6: STRAINED,
 }
 DRILLED_PARTS = (1, 3, 4)  # The other keeps the default settings.
 # The episodes that are likeliest to make a result wrong, stale, lost or revived, at a load that needs no idle machine.
 SHORT, SHORT_RATE = ["storm", "restore", "split", "outage", "power_cuts", "retired_again", "frozen_gateway"], 150
-EPISODES = sorted({*DRAWN, *STAGED, *LIMITED, *REGIONAL, *SEALED})
+EPISODES = sorted({*DRAWN, *STAGED, *LIMITED, *REGIONAL, *SEALED, *STRAINED})
 assert sorted(sum(PARTS.values(), [])) == EPISODES
 BINARY = os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh"))
 
@@ -59,7 +61,8 @@ def episodes(options):
     deck, owed = [], len(pack) if named else 0
     while owed > 0 or pack and time.time() < until:
         deck, owed = deck or rng.sample(pack, len(pack)), owed - 1
-        yield deck.pop(), rng.choice(options.share or SHARES)
+        episode, share = deck.pop(), rng.choice(options.share or SHARES)
+        yield episode, SHARES[0] if episode in STRAINED else share  # Those set their own load.
     if "leaving" in named:
         yield "leaving", rng.choice(options.share or SHARES)
 
@@ -133,7 +136,7 @@ def run(options):
         record = Record(folder, "log-faults")
         record.note_thread_errors()
         record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
-        faults = Limits(mesh, record, shared, options.seed, 0)
+        faults = Strain(mesh, record, shared, options.seed, 0)
         faults.next_binary = options.upgrade or options.mixed
         if options.mixed:
             faults.mix()
@@ -141,7 +144,8 @@ def run(options):
             raise RuntimeError("the mesh did not become healthy")
         if not all(mesh.has_odds(name) for name in mesh.nodes):
             raise RuntimeError("disk.c was not loaded, so no disk would fail")
-        ballast = {lab: fill(faults, lab, place == 2 and options.large_lab or options.spectra_per_lab, options) for place, lab in enumerate(faults.labs)}
+        size = lambda place: place == 2 and options.large_lab or first_size(place, options.spectra_per_lab, options.only or PARTS.get(options.part, ()))
+        ballast = {lab: fill(faults, lab, size(place), options) for place, lab in enumerate(faults.labs)}
         time.sleep(6)
         jobs = [(load.main_load, mesh.layout, shared, folder, options.seed, number, 2) for number in range(2)]
         jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s, ballast)]

@@ -3,7 +3,7 @@ import copy
 import time
 from collections import Counter
 
-from . import contexts, data, verdict
+from . import contexts, data, strain_rules, verdict
 from .history import NEVER
 
 
@@ -369,7 +369,7 @@ def plant(h):
     outcomes = [*plant_in_answers(h, "search-side-*", IN_ANSWERS + CONTEXTS_IN_ANSWERS * bool(h.contexts) + IN_SIGHTINGS * bool(h.layout.get("has_sightings"))),
                 *plant_in_answers(h, "search-runs-*", IN_BATCHES_OF_RUNS * has_runs)]
     global HISTORY, FORGERIES, QUICKEST_FIRST  # Forked workers share them.
-    HISTORY, FORGERIES = h, IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts) + IN_RUNS * has_runs
+    HISTORY, FORGERIES = h, IN_DEPOSITS + CONTEXTS_IN_DEPOSITS * bool(h.contexts) + IN_RUNS * has_runs + list(strain_rules.forgeries(h))
     QUICKEST_FIRST = sorted((timed(check, h) for check in verdict.CHECKS), key=lambda each: each[0])
     with verdict.workers() as pool:
         outcomes += pool.map(judge_forged, range(len(FORGERIES)))

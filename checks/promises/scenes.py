@@ -33,6 +33,9 @@ class Scenes(Episodes):
         leads = lambda name: re.search(r"(?m)^spectramesh_directory_leading 1", call(self.mesh.layout["urls"][name], "GET", "/metrics", timeout=1, keep=None)["body"] or "")
         return self.wait(5, lambda: next(filter(leads, self.replicas), None)) or self.replicas[0]
 
+    def has_receipt(self, lab, rng):
+        return self.operator.send(lab, self.labs[lab][0], f"{self.shared.seed}.{lab}.short.{rng.getrandbits(30)}.bulk9", "new", timeout=4)["status"] == 201
+
     def restart_in_turn(self, nodes, rng):
         for name in nodes:
             self.strike(rng.choice(["kill", "term"]), [name], 0.6, rng)
@@ -187,14 +190,13 @@ class Scenes(Episodes):
         rng, lab = self.own(), self.labs_of(1)[0]
         absent = rng.sample(self.replicas, self.minority)
         rest = [name for name in self.replicas if name not in absent]
-        has_receipt = lambda: self.operator.send(lab, self.labs[lab][0], f"{self.shared.seed}.{lab}.short.{rng.getrandbits(30)}.bulk9", "new", timeout=4)["status"] == 201
         self.back_up(spoilt := rng.choice(rest))
         with ExitStack() as until_repaired:
             with self.holding(absent), self.down(absent):
                 for kind, nodes in [*(("kill", [name]) for name in rest[:2]), (rng.choice(["kill", "term"]), rest)]:
                     time.sleep(2)
                     self.strike(kind, nodes, 0.5, rng)
-                    if not self.wait(15, has_receipt):
+                    if not self.wait(15, lambda: self.has_receipt(lab, rng)):
                         self.record.note("breach", promise="LIV-4", what=f"no receipt for 15 s after a {kind} of {nodes}, while {absent} are down")
                 until_repaired.enter_context(self.fault(kind := rng.choice(["old", "empty"]), [spoilt], disk=True, restarts=True))
                 with self.holding([spoilt]), self.down([spoilt]):

@@ -6,7 +6,7 @@ import zlib
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import capacity, contexts, cores, limits, removal_rules, repairs, replacement_rules, steady_size, upgrade_rules, whole_runs
+from . import capacity, contexts, cores, limits, removal_rules, repairs, replacement_rules, steady_size, strain_rules, upgrade_rules, whole_runs
 from .answer_rules import check_search
 from .history import RECOVERY, merged
 from .lab_rules import nodes, numbers, receipts, replies, the_end
@@ -52,7 +52,7 @@ def check_file(path):
 
 
 CHECKS = [numbers, receipts, replies, the_end, nodes, removal_rules.revocations, removal_rules.confirmations, removal_rules.erasing, removal_rules.staged, contexts.lasting,
-          limits.kept, capacity.kept, whole_runs.outcomes, *replacement_rules.CHECKS]
+          limits.kept, capacity.kept, strain_rules.kept, whole_runs.outcomes, *replacement_rules.CHECKS]
 
 
 def gaps(h, tally):
@@ -62,6 +62,7 @@ def gaps(h, tally):
     yield from repairs.gaps(h)
     yield from replacement_rules.gaps(h)
     yield from limits.gaps(h)
+    yield from strain_rules.gaps(h)
     yield from whole_runs.gaps(h)
     yield from upgrade_rules.gaps(h, tally)
     yield from (f"the record has no {kind}" for kind in ("episode", "withdrawal", "policy", "revocation") if not h.of(kind))
@@ -95,6 +96,7 @@ def workers():
 def judge(history, report, expected):
     """`expected` maps a promise and a kind of breach to the known bug that causes it."""
     global HISTORY  # Forked workers share it.
+    strain_rules.count(history)
     HISTORY, found, tally = history, [breach for check in CHECKS for breach in check(history)], Counter()
     with workers() as pool:
         for breaches, counts in pool.map(check_file, sorted(history.folder.glob("search-*"))):
@@ -133,6 +135,7 @@ def judge(history, report, expected):
             "revoked keys that worked at a node that was cut off": sum(not is_breach for *_, is_breach in removal_rules.late_successes(history)),
             **repairs.counted(history), "whole runs": len(history.of("run")), "nodes of the next version": sum(len(each["nodes"]) for each in history.of("mixed")),
             **replacement_rules.counted(history), "size after each episode": sizes, "expected violations": dict(known),
+            "spans": list(map(strain_rules.describe, history.of("span"))),
             "cores at the limit, and after each episode": [cores.use(history, each["at"] - 5, each["at"]) for each in history.of("limit")[:1] + history.of("episode")],
             "latest_wake_ms": round(1000 * max((each["late"] for each in history.of("woke_late")), default=0)),
             "violations that rest on timing": dict(sorted(Counter(breach[0] for breach in found if rests_on_timing(*breach[:2])).items())),

@@ -15,7 +15,7 @@ from .schedule import PLACES_PER_SET
 
 LAST_RELEASE = "bdb559a3"
 PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 1800
-CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: []}
+CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: [], 6: []}
 
 
 def share_of(text: str) -> slice:
