@@ -50,6 +50,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [directory.md](directory.md) | Raft with disks that may go back |
 | [deposit-log.md](deposit-log.md) | Every peak, checksummed and compressed |
 | [index-damage.md](index-damage.md) | Searching a checked copy in memory, and what a scrub cannot promise |
+| [outgrown-index.md](outgrown-index.md) | Searching an index that has no room in memory |
 | [lab-memory.md](lab-memory.md) | What a lab does before its memory is full, and then |
 | [witnesses-for-restarts.md](witnesses-for-restarts.md) | How two replicas of three go on after a crash or a shutdown |
 | [quick-deposits.md](quick-deposits.md) | How a large file is parsed once, and small ones overlap |

@@ -867,3 +867,4 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | Two helpers in `two_histories.rs` | They wait for the same record, also if a deposit comes before it | As strict, by a second reader |
 | The upgrade with mishaps, from the real 0.4.0 | A machine of a wholly upgraded lab comes back with 0.4.0 after level 17, and had to refill. It cannot, since the log has format 4 by then, and the guide says that it cannot go back. It must now name the step, serve for 20 s under all rules, and refill once it is upgraded. With the made-up level nothing changes | AWAITS A READER |
 | The promise check's scorer | It finds the pairs of peaks by bisection, which is five times as quick for spectra of 50 peaks | The same hits as a second scorer, which was written from the contract and passes its worked cases, for 560 queries with seven sets of options |
+| `limit_is_lowered` in `full_lab_says_so_and_recovers` | It required a node with too little memory to be missing from answers. It must now be covered, [from the disk](outgrown-index.md), under the same limit and with the same check of its peak | AWAITS A READER |

@@ -29,7 +29,7 @@ The check runs inside the build, after each run and each segment, and not on the
 
 Nodes tell each other their capacity whenever they compare ledgers, and the least decides. A node that does not answer is left out, since it may be gone for good.
 If the lab outgrows it meanwhile, it comes back as a node whose limit was lowered does: it stays up without an index, says why, serves its peers, and takes withdrawals.
-Refusing to start was simpler, but a withdrawal is one of the two cures, and needs a running node.
+(It now [searches from the disk](outgrown-index.md) instead.) Refusing to start was simpler, but a withdrawal is one of the two cures, and needs a running node.
 
 The refusal is 503, as for a full disk, so `lab watch` keeps the run and tries again.
 

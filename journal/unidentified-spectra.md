@@ -87,9 +87,9 @@ The command's converted MGF could have carried it as `TITLE` and `SCANS`. But a 
 `--convert` and `--search` are shell commands that get the file as `"$1"`. We weighed `{input}` in a command that we split into words ourselves. A curator who needs a pipe then writes `sh -c '... {input}'`, and a file's name is shell text after all.
 The tools keep no state: their output is moved into sight once they have succeeded, and its presence says that they are done.
 
-## What is not done
+## A main index that outgrows the memory
 
-A lab whose main index outgrows its memory still searches nothing. Mapping its segments' files would be a small change, but a page that comes back from the disk would go unchecked. The disk index has no peptides, look-ups or outlines, which a search needs.
+The disk index has no peptides, look-ups or outlines, which a search needs. So the main index got [a layout of its own for the disk](outgrown-index.md).
 
 ## Found on the way
 

@@ -84,8 +84,9 @@ def limit_is_lowered():
         restart(mesh, node := mesh.nodes("lab")[0], 150)
         soon("the node says that its memory is too small", lambda: "memory is too small" in health(node)[1])
         time.sleep(5)
+        soon("it answers from the disk", lambda: "lab-0000" in mesh.ask("PEPTIDEWWK", precursor_da=3)[1]["covered"])
         print(health(node), "peak:", peak := memory_mb(node["pid"], "VmHWM"))
-        assert 0 < peak << 20 < 150e6 and "lab-0000" not in mesh.ask("PEPTIDEWWK", precursor_da=3)[1]["covered"]
+        assert 0 < peak << 20 < 150e6
         restart(mesh, node, 1000)
         await_complete(mesh)
 

@@ -27,7 +27,7 @@ pub struct Staged {
 
 impl SegmentBuilder {
     pub(crate) fn new(writer: Arc<Writer>, room: Room) -> SegmentBuilder {
-        SegmentBuilder { sorter: Sorter::new(writer.tuning.run_bytes, room.clone()), writer, room }
+        SegmentBuilder { sorter: writer.sorter(room.clone()), writer, room }
     }
 
     /// Adds an entry whose spectrum is valid. A failure is kept for [`Self::finish`] to report.

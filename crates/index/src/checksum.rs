@@ -2,6 +2,8 @@
 
 use crate::{Error, Result};
 
+pub(crate) const BYTES: usize = size_of::<u32>();
+
 pub(crate) fn append(bytes: &mut Vec<u8>) {
     bytes.extend(crc32fast::hash(bytes).to_le_bytes());
 }

@@ -114,6 +114,16 @@ impl Folder {
         read?.ok_or(Error::Damaged("it has no file"))
     }
 
+    pub fn open_file(&self, name: Name) -> Result<File> {
+        let file = self.with_file(name, |path| File::open(path).map(Some));
+        file?.ok_or(Error::Damaged("it has no file"))
+    }
+
+    /// Nothing if the index lives in memory.
+    pub fn path_on_disk(&self) -> Option<&Path> {
+        self.path.as_deref().filter(|_| !self.is_shared)
+    }
+
     /// A file that `must_last` survives a power cut. After an error there is no file.
     pub fn write(&self, name: Name, bytes: &[u8], must_last: bool) -> Result<()> {
         // A merge that failed tries again under the same name.

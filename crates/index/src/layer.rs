@@ -142,6 +142,11 @@ impl Layer {
         self.places().end < ALL_PLACES.end
     }
 
+    /// Of the segments that have no room in memory.
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.memory().bytes_on_disk()).sum()
+    }
+
     pub fn files(&self) -> impl Iterator<Item = Name> {
         let segments = self.segments.iter().map(|segment| segment.file(self.id()));
         [Name::Layer(self.id())].into_iter().chain(segments)

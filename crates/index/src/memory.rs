@@ -106,6 +106,15 @@ impl Memory {
         self.claim.set(now, expected);
     }
 
+    /// It has no bytes, and stands in the accounts for so many that stay in a file.
+    pub fn left_on_disk(bytes: usize) -> io::Result<Memory> {
+        Ok(Memory { claim: Claim::on_disk(bytes), ..Memory::zeroed(0)? })
+    }
+
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.claim.bytes_on_disk()
+    }
+
     pub fn copy_of(bytes: &[u8]) -> io::Result<Memory> {
         let mut memory = Memory::zeroed(bytes.len())?;
         memory.copy_from_slice(bytes);

@@ -93,8 +93,10 @@ fn read_layer(
         return None;
     }
     let read = |&name: &Name| {
-        let segment =
-            folder.read(name).and_then(|memory| Segment::parse(memory, header.stamp, alarm));
+        let segment = folder.read(name).and_then(|memory| {
+            let mut segment = Segment::parse(memory, header.stamp, alarm)?;
+            segment.leave_on_disk(|| folder.open_file(name)).map(|()| segment)
+        });
         logged(
             name,
             segment.and_then(|segment| match name == segment.file(id) {

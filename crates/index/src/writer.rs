@@ -1,13 +1,14 @@
 //! Makes the segments of a new layer, and their files.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
 use crate::alarm::Alarm;
 use crate::folder::Folder;
-use crate::segment::Segment;
-use crate::sort::{Batch, Sorted};
+use crate::segment::{Form, Segment};
+use crate::sort::{Batch, Sorted, Sorter};
 use crate::stamp::Stamp;
 use crate::stored::Place;
 use crate::{Result, Room, Tuning, cuts};
@@ -51,22 +52,31 @@ impl Drop for Unlisted {
 }
 
 impl Writer {
+    pub fn sorter(&self, room: Room) -> Sorter {
+        Sorter::new(self.tuning.run_bytes, room, self.folder.path_on_disk())
+    }
+
     /// Makes a segment of the spectra in `scratch`. It has no file yet.
     pub fn build_segment(
         &self,
         stamp: Stamp,
         layer_spectra: u64,
         places: Range<Place>,
+        is_for_disk: bool,
         scratch: &mut Scratch,
     ) -> Result<Segment> {
         let Scratch { spectra, bytes } = scratch;
         spectra.sort();
         let as_dense_as = layer_spectra.max(lab_as_dense_as(spectra));
-        let has_sheets = as_dense_as >= self.tuning.fragment_index_rows;
-        Segment::build(stamp, spectra, places, has_sheets, bytes, &self.alarm)
+        let form = match as_dense_as >= self.tuning.fragment_index_rows {
+            _ if is_for_disk && !spectra.is_empty() => Form::Pieces,
+            true => Form::Sheets,
+            false => Form::Rows,
+        };
+        Segment::build(stamp, spectra, places, form, bytes, &self.alarm)
     }
 
-    /// Gives a segment its file. After an error it can still be searched.
+    /// Gives a segment its file. After an error it can still be searched, unless it is for the disk.
     pub fn save_segment(
         &self,
         layer: u64,
@@ -78,7 +88,10 @@ impl Writer {
         if self.folder.is_shared {
             *segment = Segment::parse(self.folder.read(segment.file(layer))?, stamp, &self.alarm)?;
         }
-        Ok(())
+        let name = segment.file(layer);
+        segment
+            .leave_on_disk(|| self.folder.open_file(name))
+            .inspect_err(|_| self.folder.remove(name))
     }
 
     /// Makes all the segments of a layer, of those deposits that are wanted.
@@ -93,17 +106,20 @@ impl Writer {
         let per_segment = self.tuning.spectra_per_segment(spectra);
         let written =
             Mutex::new(Unlisted { writer: self.clone(), layer, stamp, segments: Vec::new() });
+        let is_outgrown = AtomicBool::new(sorted.is_outgrown);
         let sorted = Mutex::new(sorted);
         let work = || {
             let mut scratch = Scratch::default();
             loop {
-                let next = sorted.lock().unwrap().take(per_segment, &mut scratch.spectra);
+                let is_for_disk = is_outgrown.load(Relaxed) && !room.has_spare();
+                let next = sorted.lock().unwrap().take(per_segment, &mut scratch.spectra)?;
                 let Some(places) = next else { return Ok(()) };
                 scratch.spectra.retain(&is_wanted);
-                let mut segment = self.build_segment(stamp, spectra, places, &mut scratch)?;
+                let mut segment =
+                    self.build_segment(stamp, spectra, places, is_for_disk, &mut scratch)?;
                 self.save_segment(layer, stamp, spectra, &mut segment)?;
                 written.lock().unwrap().segments.push(segment);
-                room.check()?;
+                is_outgrown.fetch_or(room.is_outgrown()?, Relaxed);
             }
         };
         let threads = threads.min(MAX_THREADS).min((spectra / per_segment) as usize);

@@ -69,6 +69,13 @@ pub struct LabConfig {
     /// The megabytes of memory that the node may use; by default what its machine has free. The
     /// limits of a container or of `ulimit` hold either way.
     pub memory_mb: Option<u64>,
+    /// Takes new deposits even if the index then outgrows the memory. That part is searched from the disk.
+    // A lab can then hold whatever its disk does. It is off because a query among spectra on the disk
+    // takes many times as long, so a curator's upload could make a busy lab miss its batches. Turn it
+    // on, at each node, if the library matters more than its speed. See journal/outgrown-index.md.
+    // Release 0.4.0 would refuse a file that names it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub grow_onto_disk: bool,
     /// Seconds from one check of the whole index to the next; by default an hour.
     pub scrub_every_s: Option<u64>,
     /// Keeps no copy of the index on the disk. It is then built from the log at every start.

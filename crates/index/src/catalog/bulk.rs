@@ -32,7 +32,7 @@ impl Bulk<'_> {
 
     /// Each thread that reads entries needs one.
     pub fn sorter(&self) -> Sorter {
-        Sorter::new(self.index.writer.tuning.run_bytes, self.index.room.clone())
+        self.index.writer.sorter(self.index.room.clone())
     }
 
     /// Makes the `deposits` searchable, each a (number, digest, reading, counts of identified and

@@ -31,6 +31,8 @@ type Policy = fn(&[u64]) -> Option<usize>;
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Merge,
+    /// It also brings a layer back from the disk, if the memory has room again.
+    EagerMerge,
     Purge,
 }
 
@@ -45,7 +47,7 @@ impl Index {
 
     /// The same, but a large layer is rewritten much sooner. See [`MergeBudget`](super::MergeBudget).
     pub fn eager_merge_step(&self) -> Result<bool> {
-        self.step(policy::first_to_merge_eagerly, Purpose::Merge)
+        self.step(policy::first_to_merge_eagerly, Purpose::EagerMerge)
     }
 
     /// Merges everything into one layer.
@@ -72,7 +74,7 @@ impl Index {
     fn step(&self, policy: Policy, purpose: Purpose) -> Result<bool> {
         let mut turns = lock(&self.rewriting);
         if self.snapshot().is_damaged() {
-            return Err(Error::Damaged("some bytes in memory have changed"));
+            return Err(Error::Damaged("some of its bytes have changed"));
         }
         let has_begun = self.begin_merge(policy, purpose)?;
         let snapshot = self.snapshot();
@@ -80,8 +82,10 @@ impl Index {
         turns.is_for_largest ^= true;
         match if turns.is_for_largest { outputs.next() } else { outputs.next_back() } {
             Some(output) => {
-                if purpose == Purpose::Merge {
-                    self.room.check()?;
+                match purpose {
+                    Purpose::Purge => {}
+                    _ if snapshot.is_outgrown() => self.room.spare().map(drop)?,
+                    _ => self.room.check()?,
                 }
                 self.extend(&snapshot, output, purpose).map(|()| true)
             }
@@ -100,10 +104,21 @@ impl Index {
         let is_purged = |deposit: &HeldDeposit| purged.contains(&deposit.digest);
         let has_purged =
             |layer: &&Layer| !purged.is_empty() && layer.header.deposits.iter().any(is_purged);
+        let may_return = |layer: &&Layer| {
+            let is_due = |spare| {
+                policy::is_worth_reading_back(layer.bytes_on_disk(), snapshot.bytes(), spare)
+            };
+            purpose == Purpose::EagerMerge
+                && layer.bytes_on_disk() > 0
+                && self.room.spare().is_ok_and(is_due)
+        };
         let inputs = match (free.iter().rposition(has_purged), policy(&sizes)) {
             (Some(nth), _) => &free[nth..=nth],
             (None, Some(first)) => &free[first..],
-            (None, None) => return Ok(false),
+            (None, None) => match free.iter().rposition(may_return) {
+                Some(nth) => &free[nth..=nth],
+                None => return Ok(false),
+            },
         };
         let ids: Vec<u64> = inputs.iter().map(|input| input.id()).collect();
         let deposits = inputs.iter().flat_map(|input| &input.header.deposits).copied();
@@ -125,13 +140,15 @@ impl Index {
         let inputs: Vec<&Layer> = inputs.collect();
         let spectra = self.writer.tuning.spectra_per_segment(header.spectra);
         let places = next_range(&inputs, output.places().end, spectra);
+        let is_for_disk = snapshot.is_outgrown() && !self.room.has_spare();
         let mut scratch = Scratch::default();
         for input in inputs {
             gather(input, &places, header, &mut scratch.spectra)?;
         }
         let end = places.end;
         let Header { id, stamp, spectra, .. } = **header;
-        let mut segment = self.writer.build_segment(stamp, spectra, places, &mut scratch)?;
+        let mut segment =
+            self.writer.build_segment(stamp, spectra, places, is_for_disk, &mut scratch)?;
         let saved = self.writer.save_segment(id, stamp, spectra, &mut segment);
         self.excuse_full_memory(saved, purpose)?;
         self.advance(&header.inputs, end, |layers| {

@@ -8,6 +8,7 @@ mod scrub;
 mod tests;
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
@@ -18,6 +19,7 @@ pub use scrub::Scrubbed;
 use crate::folder::{Folder, Name};
 use crate::layer::{Header, HeldDeposit, Layer};
 use crate::recovery::recover;
+use crate::segment::Segment;
 use crate::writer::{Unlisted, Writer, must_last};
 use crate::{Error, Result, Room, SegmentBuilder, Snapshot, Staged, Tuning};
 
@@ -86,7 +88,10 @@ impl Index {
     /// The memory that opening the index in `dir` would take.
     pub fn bytes_to_open(dir: impl AsRef<Path>) -> u64 {
         let files = std::fs::read_dir(dir).into_iter().flatten().flatten();
-        files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+        files
+            .filter_map(|it| File::open(it.path()).ok())
+            .map(|it| Segment::bytes_to_open(&it))
+            .sum()
     }
 
     /// An empty index that has no files, and so is gone when its process is.
@@ -102,7 +107,12 @@ impl Index {
 
     /// Limits builds and merges. A purge goes on regardless, since it makes room.
     pub fn keep_within(&mut self, room: Room) {
-        self.room = room;
+        self.room = self.usable(room);
+    }
+
+    /// An index without files has no disk to go on with.
+    fn usable(&self, room: Room) -> Room {
+        if self.is_in_memory() { room.without_disk() } else { room }
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -144,7 +154,7 @@ impl Index {
 
     /// The same with a limit of its own.
     pub fn builder_within(&self, room: Room) -> SegmentBuilder {
-        SegmentBuilder::new(self.writer.clone(), room)
+        SegmentBuilder::new(self.writer.clone(), self.usable(room))
     }
 
     /// Makes a staged deposit searchable, as `number` (from 1, in any order). A repeat is ignored.

@@ -44,6 +44,13 @@ pub(crate) fn first_to_merge_eagerly(rows: &[u64]) -> Option<usize> {
     if is_due { Some(0) } else { first_to_merge(rows) }
 }
 
+/// Whether to rewrite a layer, so that its bytes `on_disk` or a good part of them come into memory.
+pub(crate) fn is_worth_reading_back(on_disk: u64, in_memory: u64, spare: u64) -> bool {
+    /// What is free in a node varies by less, as merges and uploads come and go.
+    const LEAST_GAIN: u64 = 128 << 20;
+    spare >= on_disk.min(LEAST_GAIN.max(in_memory / 4))
+}
+
 /// Keeps eager merges to a small share of a core, on any machine and at any rate of deposits. Its
 /// times count from any one moment.
 #[derive(Default)]

@@ -11,8 +11,8 @@ pub struct Scrubbed {
 }
 
 impl Index {
-    /// Calls `rest` after each segment, while merges go on. Damage in memory is an error, after
-    /// which the index must be cleared and built again.
+    /// Calls `rest` after each segment, while merges go on. Damage in memory, or to a segment that
+    /// is not in memory, is an error, after which the index must be cleared and built again.
     pub fn scrub(&self, mut rest: impl FnMut()) -> Result<Scrubbed> {
         let mut scrubbed = Scrubbed::default();
         let names: Vec<Name> =
@@ -45,7 +45,6 @@ impl Index {
         }
         let segment = layer.segments.iter().find(|segment| segment.file(layer.id()) == name);
         let Some(segment) = segment else { return Ok(false) };
-        segment.verify()?;
-        self.writer.folder.repair(name, segment.bytes())
+        self.writer.folder.repair(name, &segment.checked_bytes()?)
     }
 }

@@ -2,6 +2,7 @@
 
 mod all_matches;
 mod cancel_check;
+mod from_disk;
 mod indexed;
 mod ranking;
 mod reference;
@@ -57,6 +58,29 @@ impl Searcher {
     /// `keep_going` is asked at the start and then at least every few hundred microseconds. Once
     /// it says no, the remaining queries emit nothing.
     pub fn search(
+        &mut self,
+        snapshot: &Snapshot,
+        scope: Scope<'_>,
+        options: &SearchOptions,
+        index_queries: &[IndexQuery<'_>],
+        keep_going: &mut dyn FnMut() -> bool,
+        mut emit: impl FnMut(usize, HitRef<'_>),
+    ) -> Result<(), Stopped> {
+        match self.0 {
+            Method::Fast { .. } if snapshot.is_outgrown() => self.search_with_disk(
+                snapshot,
+                scope,
+                options,
+                index_queries,
+                keep_going,
+                &mut emit,
+            ),
+            _ => self.search_memory(snapshot, scope, options, index_queries, keep_going, emit),
+        }
+    }
+
+    /// The kernels see only the segments that are in memory. The plain searcher reads the others too.
+    fn search_memory(
         &mut self,
         snapshot: &Snapshot,
         scope: Scope<'_>,

@@ -4,9 +4,11 @@
 //! body | block table | sampled places | footer | CRC-32 of all that
 //! ```
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
-use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, cast_slice, pod_read_unaligned};
 
 use crate::checksum;
 use crate::stamp::Stamp;
@@ -83,6 +85,15 @@ impl Trailer {
             samples,
         })
     }
+}
+
+/// The code of the layout that a file claims to have. Nothing is checked.
+pub(super) fn layout_of(file: &File) -> Option<u32> {
+    let mut footer = Footer::zeroed();
+    let start =
+        file.metadata().ok()?.len().checked_sub((size_of::<Footer>() + checksum::BYTES) as u64)?;
+    file.read_exact_at(bytes_of_mut(&mut footer), start).ok()?;
+    (footer.magic == MAGIC).then_some(footer.layout)
 }
 
 pub(super) fn read_table<T: Pod>(bytes: &[u8]) -> Vec<T> {

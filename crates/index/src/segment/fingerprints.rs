@@ -25,6 +25,11 @@ impl Fingerprints {
         layout.visit_peptides(body, |label, peptide| {
             labels.push((SequenceKey::of(peptide), label))
         })?;
+        // A piece has one label for all its spectra, among which are many replicates.
+        if let Layout::Pieces(_) = layout {
+            labels.sort_unstable_by_key(|&(key, label)| (label, key));
+            labels.dedup();
+        }
         let highest = labels.last().map_or(0, |&(_, label)| label);
         let label_mask = u32::MAX.unbounded_shr(highest.leading_zeros());
         let buckets = labels.len() / BUCKET_WORDS + 1;

@@ -5,7 +5,7 @@ use rand::prelude::*;
 use spectra::{
     Distinct, FragmentTolerance, HitRef, PackedQuery, PrecursorTolerance, SearchOptions,
 };
-use spectramesh_index::{Index, IndexQuery, Scope, Searcher, Simd, Stopped, Tuning};
+use spectramesh_index::{Error, Index, IndexQuery, Room, Scope, Searcher, Simd, Stopped, Tuning};
 
 use crate::fixture::{BruteForce, Chemistry, bars_around, install, pack, search, search_with_bars};
 
@@ -34,13 +34,20 @@ pub fn random_options(random: &mut StdRng) -> SearchOptions {
     }
 }
 
-fn check_a_lab(seed: u64) {
+/// A merge of an index that is all in memory waits for room.
+fn unless_full(outcome: Result<(), Error>) {
+    assert!(matches!(outcome, Ok(()) | Err(Error::NoRoom(_))), "{outcome:?}");
+}
+
+pub fn check_a_lab(seed: u64, room: Room) {
     let mut chemistry = Chemistry::new(seed);
     let fragment_index_rows = *[0, 0, 1000, u64::MAX].choose(&mut chemistry.random).unwrap();
     let segment_spectra = *[128, 32_000].choose(&mut chemistry.random).unwrap();
-    let tuning = Tuning { fragment_index_rows, segment_spectra, ..Tuning::default() };
+    let run_bytes = if seed.is_multiple_of(3) { 100_000 } else { Tuning::default().run_bytes };
+    let tuning = Tuning { fragment_index_rows, segment_spectra, run_bytes, ..Tuning::default() };
     let dir = tempfile::tempdir().unwrap();
-    let index = Index::open_tuned(dir.path(), tuning).unwrap();
+    let mut index = Index::open_tuned(dir.path(), tuning).unwrap();
+    index.keep_within(room);
     let mut deposits = Vec::new();
     for _ in 0..4 {
         let entries = *[0, 1, 30, 400, 2500].choose(&mut chemistry.random).unwrap();
@@ -49,11 +56,11 @@ fn check_a_lab(seed: u64) {
     for number in [2, 1, 4, 3] {
         install(&index, number, &deposits[number as usize - 1]);
         if chemistry.random.random_bool(0.4) {
-            index.merge_all().unwrap();
+            unless_full(index.merge_all());
         }
         // A merge may be left half done.
         for _ in 0..chemistry.random.random_range(0..3) {
-            index.merge_step().unwrap();
+            unless_full(index.merge_step().map(drop));
         }
     }
 
@@ -74,7 +81,7 @@ fn check_a_lab(seed: u64) {
         let held = (after + 1..=through).filter(|number| !without.contains(number));
         let held = held.filter(|number| scope.only.is_none() || only[0] >> number & 1 == 1);
         for entry in held.flat_map(|number| &deposits[number as usize - 1]) {
-            *forms.entry(entry.peptide.as_bytes()).or_default() += 1;
+            *forms.entry(entry.peptide.as_bytes().into()).or_default() += 1;
         }
         let absent = spectra::SequenceKey::of(b"PEPTR");
         assert_eq!(snapshot.count_forms(&[sequence, absent, sequence], scope, || true), Ok(forms));
@@ -110,7 +117,7 @@ proptest! {
 
     #[test]
     fn answers_equal_brute_force(seed in any::<u64>()) {
-        check_a_lab(seed);
+        check_a_lab(seed, Room::default());
     }
 }
 

@@ -7,4 +7,5 @@ mod families;
 mod fixture;
 mod hostile;
 mod likely_labs;
+mod outgrown;
 mod storage;

@@ -14,6 +14,8 @@ use crate::storage::Storage;
 
 const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
 const PAUSE_FOR_MEMORY: Duration = Duration::from_secs(5);
+/// The node may be given more while it runs.
+const LOOK_FOR_MEMORY_EVERY: Duration = Duration::from_secs(10);
 const FIRST_PAUSE_FOR_PAGES: Duration = Duration::from_secs(5);
 /// A try that fails has had the system look through its memory.
 const LAST_PAUSE_FOR_PAGES: Duration = Duration::from_secs(600);
@@ -34,6 +36,7 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
     let alarm = damage.clone();
     storage.library.index().on_damage(move || alarm.notify_one());
     let has_sheets = || driver.searchable().borrow().snapshot.has_sheets();
+    let is_outgrown = || driver.searchable().borrow().snapshot.is_outgrown();
     let (start, mut budget) = (Instant::now(), MergeBudget::default());
     loop {
         searchable.mark_unchanged();
@@ -61,6 +64,7 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
                 _ = searchable.changed() => {}
                 () = damage.notified() => {}
                 () = sleep(wait), if !wait.is_zero() && has_sheets() => {}
+                () = sleep(wait.max(LOOK_FOR_MEMORY_EVERY)), if is_outgrown() => {}
             },
             // The machine installs again whatever the index lacks.
             Err(error @ index::Error::Damaged(_)) => {

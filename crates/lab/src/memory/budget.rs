@@ -19,6 +19,8 @@ const FREE_AFTER_NEW: Range<u64> = 80 << 20..256 << 20;
 /// and other work less. So a node can still index what its peer has just accepted. The least is
 /// what a build can take between two looks at the memory.
 const FREE_AFTER_RECORDED: Range<u64> = 72 << 20..176 << 20;
+/// An index that has outgrown the memory still needs this much to sort a run, or to write a segment.
+const LEAST_FREE: u64 = 40 << 20;
 /// What one more thread of a rebuild takes.
 const THREAD_BYTES: u64 = 128 << 20;
 /// In a library without replicates.
@@ -68,7 +70,7 @@ impl Budget {
 
     /// The limit that is nearest to refusing deposits, and how near. From 1 on, it does.
     pub fn fullest(&self) -> Option<(f64, Limit)> {
-        let MemoryUse { mapped, expected } = self.index;
+        let MemoryUse { mapped, expected, .. } = self.index;
         let share = |limit: &Limit| {
             let of_what_is_free = match limit.spare(FREE_AFTER_NEW) {
                 0 => 1.0,
@@ -82,6 +84,19 @@ impl Budget {
     /// The limit that leaves no room for so many `bytes` of deposits that the lab has already.
     pub fn lacking(&self, bytes: u64) -> Option<&Limit> {
         self.limits.iter().find(|limit| limit.spare(FREE_AFTER_RECORDED) <= bytes)
+    }
+
+    /// How many more bytes of an index that has outgrown the memory may be in it, or else the limit
+    /// that leaves too little for any work on it.
+    pub fn spare_when_outgrown(&self) -> Result<u64, &Limit> {
+        if let Some(limit) = self.limits.iter().find(|it| it.bytes < it.used + LEAST_FREE) {
+            return Err(limit);
+        }
+        let free = self.limits.iter().map(|limit| limit.spare(FREE_AFTER_NEW));
+        // If it cannot all fit, merges and uploads must find room at once, and its files a cache.
+        let capacity = self.capacity();
+        let share = if self.index.expected > capacity { capacity / 4 * 3 } else { capacity };
+        Ok(free.fold(share.saturating_sub(self.index.mapped), u64::min))
     }
 
     /// The most threads that may index so many `spectra` together.
@@ -103,7 +118,10 @@ mod tests {
 
     fn budget(limit: u64, used: u64, mapped: u64, expected: u64) -> Budget {
         let limits = vec![Limit { source: "its machine", bytes: limit * MB, used: used * MB }];
-        Budget { limits, index: MemoryUse { mapped: mapped * MB, expected: expected * MB } }
+        Budget {
+            limits,
+            index: MemoryUse { mapped: mapped * MB, expected: expected * MB, on_disk: 0 },
+        }
     }
 
     fn is_full(budget: &Budget) -> bool {
@@ -122,6 +140,16 @@ mod tests {
         assert!(!is_full(&crowded(300)));
         assert!(is_full(&crowded(200)) && crowded(200).lacking(0).is_none());
         assert!(crowded(150).lacking(0).is_some() && crowded(300).lacking(150 * MB).is_some());
+    }
+
+    #[test]
+    fn an_outgrown_index_stays_well_within_the_capacity_and_within_what_is_free() {
+        let spare = |used, mapped| budget(1024, used, mapped, 900).spare_when_outgrown().ok();
+        assert_eq!(budget(1024, 450, 400, 440).spare_when_outgrown(), Ok(48 * MB));
+        assert_eq!(spare(450, 300), Some(36 * MB));
+        assert_eq!(spare(500, 336), Some(0));
+        assert_eq!(spare(760, 100), Some(8 * MB));
+        assert_eq!((spare(900, 100), spare(1000, 100)), (Some(0), None));
     }
 
     #[test]

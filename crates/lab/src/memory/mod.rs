@@ -1,4 +1,5 @@
-//! A node's memory: it warns before that is full, and then refuses what would not fit.
+//! A node's memory: it warns before that is full, and then refuses what would not fit. What
+//! the lab has accepted is searched in any case, from the disk if need be.
 //!
 //! Every node of a lab holds all its deposits, so the one with the least capacity decides.
 
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::budget::Budget;
+use self::limits::Limit;
 pub use self::searches::{Claim, SearchMemory};
 
 /// The warning begins at the first share, and ends below the second, so that no merge repeats it.
@@ -30,6 +32,8 @@ const ADVICE: &str = "give the node more memory, or withdraw deposits";
 
 pub struct MemoryWatch {
     setting: Option<u64>,
+    /// It takes new deposits beyond its capacity.
+    may_grow_onto_disk: bool,
     pub searches: SearchMemory,
     /// As of the last review.
     capacity: AtomicU64,
@@ -46,10 +50,18 @@ struct Fullness {
 }
 
 impl MemoryWatch {
-    pub fn new(memory_mb: Option<u64>) -> Arc<MemoryWatch> {
+    pub fn new(memory_mb: Option<u64>, may_grow_onto_disk: bool) -> Arc<MemoryWatch> {
         let setting = memory_mb.map(|megabytes| megabytes.saturating_mul(1_000_000));
         let (searches, capacity, full_share, peers, warning) = Default::default();
-        let own = MemoryWatch { setting, searches, capacity, full_share, peers, warning };
+        let own = MemoryWatch {
+            setting,
+            may_grow_onto_disk,
+            searches,
+            capacity,
+            full_share,
+            peers,
+            warning,
+        };
         own.review();
         Arc::new(own)
     }
@@ -78,32 +90,49 @@ impl MemoryWatch {
 
     pub fn room_for_new_deposit(self: &Arc<Self>) -> Room {
         let own = self.clone();
-        Room::new(move || match own.fullness(&own.budget()) {
+        let check = move || match own.fullness(&own.budget()) {
             Fullness { share: 1.0.., reason } => Err(format!(
                 "the lab's memory has no room for this deposit, so nothing was saved ({reason}). \
                  Searches go on. Its operator must {ADVICE}"
             )),
             _ => Ok(()),
-        })
+        };
+        match self.may_grow_onto_disk && check().is_ok() {
+            true => self.room_to_grow(),
+            false => Room::new(check),
+        }
     }
 
     /// For the deposits that this node or a peer has accepted, and for their merges.
     pub fn room_for_accepted(self: &Arc<Self>) -> Room {
         let own = self.clone();
-        Room::new(move || own.check_room_for(0))
+        self.or_disk(Room::new(move || own.check_room_for(0)))
+    }
+
+    /// A deposit goes to the disk long before the memory is full, so that the next upload has room.
+    fn room_to_grow(self: &Arc<Self>) -> Room {
+        let own = self.clone();
+        self.or_disk(Room::new(move || match own.budget().spare_when_outgrown() {
+            Ok(1..) => Ok(()),
+            _ => Err("the index has its share of the memory".to_owned()),
+        }))
+    }
+
+    fn or_disk(self: &Arc<Self>, room: Room) -> Room {
+        let own = self.clone();
+        room.or_disk(move || own.budget().spare_when_outgrown().map_err(too_small))
     }
 
     pub fn check_room_for(&self, bytes: u64) -> Result<(), String> {
-        self.budget().lacking(bytes).map_or(Ok(()), |limit| {
-            Err(format!("the node's memory is too small ({}); {ADVICE}", limit.describe()))
-        })
+        self.budget().lacking(bytes).map(too_small).map_or(Ok(()), Err)
     }
 
     fn fullness(&self, budget: &Budget) -> Fullness {
-        let own = budget.fullest().map(|(share, limit)| Fullness {
-            share,
-            reason: format!("{}, and merges and rebuilds need room too", limit.describe()),
-        });
+        let own =
+            budget.fullest().filter(|_| !self.may_grow_onto_disk).map(|(share, limit)| Fullness {
+                share,
+                reason: format!("{}, and merges and rebuilds need room too", limit.describe()),
+            });
         let peers = self.peers.lock();
         let of_peers = peers.values().map(|&capacity| Fullness {
             share: budget.index.expected as f64 / capacity.max(1) as f64,
@@ -121,19 +150,22 @@ impl MemoryWatch {
     /// Brings the warning up to date. To be called when the index has changed.
     pub fn review(&self) {
         let budget = self.budget();
-        self.capacity.store(budget.capacity(), Relaxed);
+        self.capacity
+            .store(if self.may_grow_onto_disk { u64::MAX } else { budget.capacity() }, Relaxed);
         self.searches.set_capacity(budget.for_searches() as usize);
         let Fullness { share, reason } = self.fullness(&budget);
         *self.full_share.lock() = share;
         self.warning.send_if_modified(|warning| {
             let had_warned = warning.is_some();
             let percent = (share.min(1.0) * 100.0) as u32;
-            *warning = (share >= if had_warned { WARN_FROM.1 } else { WARN_FROM.0 }).then(|| {
+            let full = (share >= if had_warned { WARN_FROM.1 } else { WARN_FROM.0 }).then(|| {
                 format!(
                     "the lab's memory for deposits is {percent}% full ({reason}), and it refuses \
-                     those that do not fit; {ADVICE}"
+                     those that do not fit"
                 )
             });
+            let worst = outgrown(budget.index, share >= 1.0).or(full);
+            *warning = worst.map(|text| format!("{text}; {ADVICE}"));
             if let Some(warning) = warning.as_ref().filter(|_| !had_warned) {
                 tracing::warn!("{warning}");
             }
@@ -155,6 +187,8 @@ impl MemoryWatch {
         let budget = self.budget();
         let share = self.fullness(&budget).share;
         metrics.gauge("memory_full_share", "At 1, no further deposit fits the memory.", share);
+        let help = "The part of the index that has no room in memory.";
+        metrics.gauge("index_on_disk_bytes", help, budget.index.on_disk);
         if let Some((_, limit)) = budget.fullest() {
             metrics.gauge(
                 "memory_limit_bytes",
@@ -164,4 +198,19 @@ impl MemoryWatch {
             metrics.gauge("memory_used_bytes", "What is in use under that limit.", limit.used);
         }
     }
+}
+
+fn too_small(limit: &Limit) -> String {
+    format!("the node's memory is too small ({}); {ADVICE}", limit.describe())
+}
+
+fn outgrown(MemoryUse { mapped, on_disk, .. }: MemoryUse, is_full: bool) -> Option<String> {
+    let deposits = if is_full { ", and refuses new deposits" } else { "" };
+    let [part, all] = [on_disk, on_disk + mapped].map(|bytes| bytes.div_ceil(1_000_000));
+    (on_disk > 0).then(|| {
+        format!(
+            "the node's memory is too small for its index, so it searches {part} of those {all} MB \
+             from the disk, exactly but more slowly{deposits}"
+        )
+    })
 }

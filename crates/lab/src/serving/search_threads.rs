@@ -70,7 +70,8 @@ impl SearchThreads {
             // A short job, such as a first wave's, does not wait behind long ones.
             (&self.ordinary, !job.gives_way() && (job.is_short() || !self.ordinary.is_busy()))
         };
-        let rest = if starts_here { self.start(&job) } else { Some(0) };
+        // This thread has the lab's sockets to serve.
+        let rest = if starts_here && !job.may_wait_for_disk() { self.start(&job) } else { Some(0) };
         if let Some(first) = rest {
             pool.add(job, first);
         }

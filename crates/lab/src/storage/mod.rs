@@ -70,7 +70,8 @@ impl Storage {
         endpoint: &Endpoint,
         (id, lab): (LabId, &str),
     ) -> anyhow::Result<Storage> {
-        let memory = MemoryWatch::new(config.memory_mb);
+        let memory =
+            MemoryWatch::new(config.memory_mb, config.grow_onto_disk && !config.index_in_memory);
         let certificate = &endpoint.config().certificate;
         let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
         let open_library = || {
@@ -176,10 +177,10 @@ impl Storage {
     }
 }
 
-/// Reading it would kill the node at every start. Without it, the node says what is wrong, serves
-/// its peers, takes withdrawals, and builds the index again as soon as that fits.
+/// Reading it would kill the node at every start. The node builds it again from the log, and leaves on
+/// the disk what has no room in memory.
 fn drop_index_that_does_not_fit(folder: &Path, memory: &MemoryWatch) -> index::Result<()> {
     let Err(reason) = memory.check_room_for(Index::bytes_to_open(folder)) else { return Ok(()) };
-    tracing::error!(reason, "the index does not fit, and is dropped; the log keeps every deposit");
+    tracing::warn!(reason, "the index does not fit, and is built again, partly for the disk");
     Index::remove(folder)
 }

@@ -85,12 +85,12 @@ impl SearchJob {
         if let Some(peptide) = lone {
             let former = formats::former_name(peptide);
             let names = [peptide, former.as_deref().unwrap_or(peptide)];
-            found.retain(|(form, _), _| names.iter().any(|name| name.as_bytes() == *form));
+            found.retain(|(form, _), _| names.iter().any(|name| name.as_bytes() == &**form));
         }
         let mut forms: Vec<(&[u8], u64)> = Vec::new();
-        for ((form, share), spectra) in found {
+        for (&(ref form, share), &spectra) in &found {
             match forms.last_mut() {
-                Some((last, all)) if lone.is_some() || *last == form => *all += spectra,
+                Some((last, all)) if lone.is_some() || *last == &**form => *all += spectra,
                 _ => forms.push((form, spectra)),
             }
             if let Some(share) = share {

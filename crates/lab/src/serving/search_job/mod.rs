@@ -215,14 +215,18 @@ impl SearchJob {
         self.part_from(0).end == self.entry_count
     }
 
-    /// The pairs of an entry and a spectrum that the widest search would score. A job that may
-    /// wait for the disk counts as unbounded.
+    /// The pairs of an entry and a spectrum that the widest search would score.
     pub fn most_candidates(&self) -> u64 {
-        let is_sighting = matches!(self.requests[0].params.work, Work::Sightings(_));
-        if is_sighting && self.context.snapshot.unidentified() > 0 {
-            return u64::MAX;
-        }
         self.entry_count as u64 * self.context.snapshot.spectra()
+    }
+
+    pub fn is_of_sightings(&self) -> bool {
+        matches!(self.requests[0].params.work, Work::Sightings(_))
+    }
+
+    pub fn may_wait_for_disk(&self) -> bool {
+        let snapshot = &self.context.snapshot;
+        snapshot.is_outgrown() || self.is_of_sightings() && snapshot.unidentified() > 0
     }
 
     fn options(&self) -> &SearchOptions {
