@@ -25,7 +25,7 @@ pub struct Disk {
     pub damaged: BTreeSet<Digest>,
     /// Never synced.
     pub index: BTreeMap<u32, Digest>,
-    /// What each number was last indexed from. The real index does not know this.
+    /// What each number was last indexed from.
     pub index_readings: BTreeMap<u32, Provenance>,
     pub ledger: Vec<Fact>,
     pub synced_ledger: Vec<Fact>,

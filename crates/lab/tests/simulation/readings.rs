@@ -74,11 +74,17 @@ impl World {
     }
 
     pub fn check_index(&mut self, id: NodeId, deposits: &[UnprovenDeposit]) {
+        // A real layer knows its reading, unless 0.3.0 built it. With whole ledgers, none needs to.
+        let knows_readings = self.promises[self.nodes[id].lab].has_lost_a_disk;
         let disk = &mut self.nodes[id].disk;
+        let may_be_wrong = |it: &UnprovenDeposit| {
+            !it.has_file_stayed
+                || disk.reading_of(&it.digest) != Some(it.recorded)
+                || knows_readings && disk.index_readings[&it.number].entries != it.recorded.entries
+        };
         let mut indexed =
             deposits.iter().filter(|it| disk.index.get(&it.number) == Some(&it.digest));
-        if indexed.any(|it| !it.has_file_stayed || disk.reading_of(&it.digest) != Some(it.recorded))
-        {
+        if indexed.any(may_be_wrong) {
             disk.index.clear();
         }
         self.note_index(id, Event::IndexChecked(Ok(())));
