@@ -7,10 +7,9 @@
 //!   confirmed, and nothing tells which was the later.
 
 use directory::{DepositPage, Losses, Sighting};
-use spectra::shorten;
 
 use super::inventory::Inventory;
-use super::marks::Mark;
+use super::marks::{Mark, run_link};
 
 pub fn has_any(inventory: &Inventory, page: &DepositPage) -> bool {
     let chains = inventory.chains();
@@ -34,7 +33,7 @@ pub fn unreported(
         if !reported().any(|it| matches!(it, Sighting::Deposits(it) if it.deposits > count)) {
             return Some(Sighting::of_count(count + 1));
         }
-        inventory.ledger_mut().mark(Mark::Closed(shorten(&old)));
+        inventory.ledger_mut().mark(Mark::Closed(run_link(&old)));
     }
     let revived = inventory.chains().published_despite_withdrawal(page.published);
     revived.map(Sighting::Removal).find(|&lost| reported().all(|it| it != lost))

@@ -16,7 +16,7 @@ use super::contexts::versions::copied;
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::links::{close_run, end, links_to_end};
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of, run_link};
 use super::requests::confirmation::Securing;
 use super::services::Services;
 use super::turn::{RETRY, Turn};
@@ -53,7 +53,16 @@ impl ChainUpkeep {
         let chains = services.inventory.chains();
         let replaced = chains.unfinished(u32::MAX).filter_map(|it| chains.just_replaced_by(it));
         for old in Vec::from_iter(replaced) {
-            services.inventory.ledger_mut().mark(Mark::Replaced(start_of(&old)));
+            services.inventory.ledger_mut().mark(Mark::Replaced(name_of(&old)));
+        }
+        let chains = services.inventory.chains();
+        for file in
+            Vec::from_iter(chains.unfinished(u32::MAX).flat_map(|it| chains.outlived_by(it)))
+        {
+            if !services.inventory.ledger().marks().is_retired(&file) {
+                services.inventory.ledger_mut().mark_retired(&file);
+                services.reconciler.request();
+            }
         }
         services.inventory.forget_finished_chains();
         if services.reconciler.era().is_some() {
@@ -75,7 +84,7 @@ impl ChainUpkeep {
             if ledger.is_withdrawn(&digest) || chains.replacements(digest).next().is_some() {
                 continue;
             }
-            if !chains.is_closed(shorten(&digest)) {
+            if !chains.is_closed(run_link(&digest)) {
                 close_run(&[digest], inventory);
             }
             self.to_end.extend(links_to_end(&[digest], inventory));
@@ -134,7 +143,7 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
     {
         // In the history that was lost, it may have been replaced in its turn.
         let next = if is_earlier { shorten(&digest) } else { replacement_link(&digest, 0) };
-        for link in [shorten(&digest), next] {
+        for link in [shorten(&digest), run_link(&digest), next] {
             inventory.ledger_mut().mark(Mark::Closed(link));
             inventory.ledger_mut().mark(Mark::Ended(link));
         }
@@ -158,12 +167,12 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
 /// context is erased by then, this tells whether that has missed a correction.
 fn note_erased_contexts(ledger: &mut Ledger) {
     let is_open = |it: &&VersionedContext| {
-        let (marks, link) = (ledger.marks(), shorten(&it.digest));
+        let (marks, link) = (ledger.marks(), run_link(&it.digest));
         marks.has_exactly(Mark::Closed(link)) && !marks.has_exactly(Mark::Ended(link))
     };
     let erased = ledger.contexts().of_withdrawn().filter(is_open);
     let copies = erased.filter(|it| ledger.is_typed() && it.version == copied(it.version));
-    for mark in Vec::from_iter(copies.map(|it| Mark::LostContext(start_of(&it.digest), it.version)))
+    for mark in Vec::from_iter(copies.map(|it| Mark::LostContext(name_of(&it.digest), it.version)))
     {
         ledger.mark(mark);
     }

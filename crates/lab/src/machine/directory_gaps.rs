@@ -10,7 +10,7 @@ use spectra::{Bins, History};
 
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of};
 use super::protocol::FileDescription;
 
 /// Until the lab is confirmed, any of its nodes may have the records beyond this one dropped.
@@ -113,7 +113,7 @@ pub fn build(
 pub fn marks_of_binless(lost: &Restoration, page: &DepositPage, ledger: &Ledger) -> Vec<Digest> {
     let records = (lost.first..).zip(&lost.deposits);
     let binless = records.filter(|(number, _)| *number > page.count && ledger.is_retired(*number));
-    binless.map(|(_, it)| Mark::Binless(start_of(&it.digest)).packed()).collect()
+    binless.map(|(_, it)| Mark::Binless(name_of(&it.digest)).packed()).collect()
 }
 
 /// Every bin, if a deposit that was put back without its own is live. It is then never ruled out.

@@ -10,7 +10,7 @@ use library::Digest;
 
 use super::chains::{ChainIndex, Chains};
 use super::ledger::Ledger;
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
@@ -212,7 +212,7 @@ impl Inventory {
     /// Gives up the numbers beyond `count`. Their files will be adopted, unless they have
     /// [rivals](super::rivals).
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
-        let files = Vec::from_iter(self.ledger.records_after(count).map(|it| start_of(&it.digest)));
+        let files = Vec::from_iter(self.ledger.records_after(count).map(|it| name_of(&it.digest)));
         self.ledger.mark(Mark::Forked(count));
         files.into_iter().for_each(|file| self.ledger.mark(Mark::Displaced(file)));
         self.drop_unconfirmed(count, turn);
@@ -251,7 +251,7 @@ impl Inventory {
 
     /// See [`Mark::Hashed`]. Call it before the withdrawal, so that nobody hears of that alone.
     pub fn note_hashed(&mut self, digest: &Digest) {
-        self.ledger.mark(Mark::Hashed(start_of(digest)));
+        self.ledger.mark(Mark::Hashed(name_of(digest)));
     }
 
     /// For one of a peer's or the directory's [bars](Ledger::bars). Says whether that was news.

@@ -15,7 +15,7 @@ use spectra::{History, HistoryHash, Month};
 use super::agreements::{Agreement, Agreements};
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
-use super::marks::{Mark, Marks, earlier, start_of};
+use super::marks::{Mark, Marks, earlier, name_of, start_of};
 
 /// One line of the ledger file.
 #[derive(Clone, Debug, PartialEq)]
@@ -229,8 +229,8 @@ impl Ledger {
     pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
         let is_retired =
             |it: &&RecordedDeposit| self.is_retired(it.number) && !self.is_withdrawn(&it.digest);
-        let retired = self.records_after(count).filter(is_retired).map(|it| start_of(&it.digest));
-        Vec::from_iter(retired).into_iter().for_each(|file| self.mark(Mark::Retired(file)));
+        let retired = self.records_after(count).filter(is_retired).map(|it| it.digest);
+        Vec::from_iter(retired).into_iter().for_each(|file| self.mark_retired(&file));
         let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);
         let dropped = Vec::from_iter(dropped);
         dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
@@ -311,6 +311,14 @@ impl Ledger {
         if let Some(earlier) = earlier::form_of(mark).filter(|_| self.has_earlier_readers) {
             self.insert(earlier);
         }
+    }
+
+    pub fn mark_retired(&mut self, file: &Digest) {
+        self.mark(Mark::Retired(if self.has_earlier_readers {
+            start_of(file)
+        } else {
+            name_of(file)
+        }));
     }
 
     fn insert(&mut self, mark: Mark) -> bool {

@@ -4,7 +4,7 @@ use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 use super::inventory::Inventory;
-use super::marks::Mark;
+use super::marks::{Mark, run_link};
 
 /// Calls off the replacements of these files that are under way, also at a node of 0.4.0.
 pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
@@ -12,7 +12,7 @@ pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
         let chains = inventory.chains();
         let earlier = Some(shorten(&digest)).filter(|&it| chains.user_of(it).is_none());
         let open = [false, true].map(|revives| chains.links_to(digest, revives).last());
-        for link in open.into_iter().flatten().chain(earlier) {
+        for link in open.into_iter().flatten().chain(earlier).chain([run_link(&digest)]) {
             inventory.ledger_mut().mark(Mark::Closed(link));
         }
     }
@@ -22,7 +22,10 @@ pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
 pub fn links_to_end(files: &[Digest], inventory: &Inventory) -> Vec<ShortDigest> {
     let chains = inventory.chains();
     let links = files.iter().flat_map(|&it| {
-        chains.links_to(it, false).chain(chains.links_to(it, true)).chain([shorten(&it)])
+        chains
+            .links_to(it, false)
+            .chain(chains.links_to(it, true))
+            .chain([shorten(&it), run_link(&it)])
     });
     links.filter(|&it| chains.is_closed(it) && !chains.is_ended(it)).collect()
 }

@@ -10,10 +10,11 @@ use std::time::Instant;
 
 use directory::{ContextVersion, DirectoryError, Sighting};
 use library::Digest;
-use spectra::{History, shorten};
+use spectra::History;
 
 use super::inventory::Inventory;
 use super::ledger::Ledger;
+use super::marks::run_link;
 use super::protocol::{Action, Tip};
 use super::sync_message::SyncMessage;
 use super::turn::{RETRY, Turn};
@@ -100,7 +101,7 @@ impl LossReporter {
         let (chains, is_own) =
             (inventory.chains(), ledger.history_at(history.deposits) == Some(*history));
         let closed = closed.iter().filter(move |_| is_own).filter_map(|&it| ledger.record(it));
-        let forgotten = closed.filter(move |it| !chains.is_closed(shorten(&it.digest)));
+        let forgotten = closed.filter(move |it| !chains.is_closed(run_link(&it.digest)));
         let heirs = forgotten.filter_map(move |it| chains.heir(it.digest)).map(|it| it.number);
         heirs.filter(|&it| it > history.deposits).map(Sighting::Removal)
     }

@@ -4,13 +4,13 @@
 use super::chains::is_live;
 use super::contexts::versions::copied;
 use super::ledger::Ledger;
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of};
 
 /// For a node that has heard the directory and its peers. No curator was told of an uncopied version.
 pub fn note(ledger: &mut Ledger) {
     for (digest, version) in ledger.contexts().lacking().clone() {
         if copied(version) == version && !ledger.is_withdrawn(&digest) {
-            ledger.mark(Mark::LostContext(start_of(&digest), version));
+            ledger.mark(Mark::LostContext(name_of(&digest), version));
         }
     }
 }

@@ -9,7 +9,7 @@ use library::Digest;
 use spectra::shorten;
 
 use super::chains::{is_live, refuse_removed, successor};
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of};
 use super::services::Services;
 use super::{LabMachine, Refusal};
 
@@ -118,7 +118,7 @@ impl LabMachine {
 
     /// See [`Mark::Hashed`].
     pub fn is_hashed(&self, withdrawn: &Digest) -> bool {
-        self.services.inventory.ledger().marks().has(Mark::Hashed(start_of(withdrawn)))
+        self.services.inventory.ledger().marks().has(Mark::Hashed(name_of(withdrawn)))
     }
 
     pub fn withdrawn_files(&self) -> Vec<Digest> {

@@ -10,7 +10,7 @@ use directory::NewDeposit;
 use library::{Digest, Likeness};
 
 use super::inventory::Inventory;
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of};
 use super::protocol::Action;
 use super::refusal::Refusal;
 use super::services::Services;
@@ -51,7 +51,7 @@ impl RivalSearch {
             let mut all = to_compare(Sender::Command, inventory).without_unnumbered();
             all.held.retain(|it| may_be_rival(&it.0));
             let marks = inventory.ledger().marks();
-            all.withdrawn.retain(|it| may_be_rival(it) && marks.has(Mark::Hashed(start_of(it))));
+            all.withdrawn.retain(|it| may_be_rival(it) && marks.has(Mark::Hashed(name_of(it))));
             (self.latest, self.found) = (Some((file.digest, now)), None);
             turn.act(Action::CompareScans(file.digest, all));
             return None;

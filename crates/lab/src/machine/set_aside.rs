@@ -11,7 +11,7 @@ use spectra::Provenance;
 use super::chain_upkeep::ChainUpkeep;
 use super::discarder::Discarder;
 use super::inventory::Inventory;
-use super::marks::{Mark, start_of};
+use super::marks::{Mark, name_of};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::requests::admission::MAX_UNCOMMITTED;
 use super::services::Services;
@@ -66,7 +66,7 @@ impl SetAsideReview {
             }
             let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
             let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
-            let is_displaced = inventory.ledger().marks().has(Mark::Displaced(start_of(&digest)));
+            let is_displaced = inventory.ledger().marks().has(Mark::Displaced(name_of(&digest)));
             let is_free = link.is_none_or(|it| chains.admit(digest, it, true).is_ok());
             let closed = link.filter(|&it| chains.is_closed(it));
             let skipped = link.and_then(|it| chains.skipped_by(digest, it));

@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use directory::ContextVersion;
 use library::Digest;
-use spectra::{History, shorten};
+use spectra::History;
 
 use super::ledger::Ledger;
-use super::marks::Mark;
+use super::marks::{Mark, run_link};
 use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
 use super::turn::Turn;
@@ -94,7 +94,7 @@ impl TipKeeper {
         };
         let withdrawn = Vec::from_iter(ledger.retired().iter().copied().filter(is_withdrawn));
         let is_closed = |number: &u32| {
-            let link = ledger.record(*number).map(|it| shorten(&it.digest));
+            let link = ledger.record(*number).map(|it| run_link(&it.digest));
             link.is_some_and(|it| ledger.marks().has_exactly(Mark::Ended(it)))
         };
         let tip = Tip {

@@ -50,6 +50,8 @@ pub struct ChainModel {
     /// By lab and run.
     runs: BTreeMap<(usize, u8), Run>,
     pub uploads: BTreeMap<(NodeId, RequestId), RunUpload>,
+    /// A client has numbered its sources, so their digests differ only at the end.
+    pub begin_alike: bool,
 }
 
 impl Run {

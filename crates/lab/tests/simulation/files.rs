@@ -13,7 +13,7 @@ pub fn digest(file: u8) -> Digest {
 
 /// For traces, and as its peptide.
 pub fn name(digest: &Digest) -> String {
-    format!("F{}", &library::hex(digest)[..5])
+    format!("F{}", &library::hex(digest)[59..])
 }
 
 pub fn query(precursor: u8, weight: u8) -> Query {

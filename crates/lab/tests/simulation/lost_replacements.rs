@@ -5,7 +5,7 @@ use spectra::{LabId, Provenance};
 use spectramesh_lab::machine::{Event, Fact, Health, Refusal};
 
 use crate::files::digest;
-use crate::two_histories::worlds;
+use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
 
 impl World {
@@ -194,5 +194,26 @@ fn a_node_that_has_missed_a_replacement_names_no_retirement_from_a_notice() {
         world.cuts.retain(|(from, to), _| ![from, to].contains(&&Host::Node(0)));
         world.run_for(ms(8000));
         assert_eq!(named(&world), Some((3, vec![2, 1])));
+    }
+}
+
+#[test]
+fn a_replacement_whose_retirement_is_lost_does_not_double_the_next_one() {
+    for mut world in worlds() {
+        world.record_replacement();
+        world.promises[0].asked_to_retire.insert(digest(2));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(20_000));
+        world.replace(1, 3);
+        let mut disks = world.copy_disks();
+        for disk in &mut disks {
+            disk.ledger.retain(|fact| *fact != Fact::Retired(2));
+        }
+        world.go_back_with_tips(EMPTY, Some(disks));
+        (0..world.nodes.len()).for_each(|node| world.start_node(node));
+        world.run_until(|it| it.directory.page(0).unwrap().is_confirmed);
+        let page = world.directory.page(0).unwrap();
+        assert_eq!((page.published, page.retired), (3, vec![1, 2]));
     }
 }

@@ -230,6 +230,18 @@ fn they_do_so_too_if_nodes_hear_of_retirements_by_notices() {
 }
 
 #[test]
+fn they_do_so_too_if_the_digests_of_runs_begin_alike() {
+    let total = run_all(|seed| {
+        let plan = |world: &mut World, length| {
+            world.chains.begin_alike = true;
+            world.plan_chains(length);
+        };
+        run_with(seed, plan).tally
+    });
+    assert!(seeds() != USUAL_SEEDS || total.get("runs withdrawn") > Some(&100));
+}
+
+#[test]
 fn no_run_loses_its_last_reading_in_silence() {
     let total = run_all(|seed| {
         let plan = |world: &mut World, length| {

@@ -31,7 +31,10 @@ pub struct RunUpload {
 
 impl World {
     pub fn send_run(&mut self, node: NodeId, run: u8, gives_up: bool) {
-        let sources = files::digest(run + 10 * (run % 2) * self.random.random_range(0..2));
+        let mut sources = files::digest(run + 10 * (run % 2) * self.random.random_range(0..2));
+        if self.chains.begin_alike {
+            sources[..24].fill(0);
+        }
         self.request(node, Request::Admit, move |world, admitted| {
             let Some(upload) = admitted.ok().and_then(|_| world.choose_upload(node, run, sources))
             else {

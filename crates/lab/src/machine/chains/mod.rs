@@ -21,7 +21,7 @@ use spectra::{ShortDigest, shorten};
 
 pub use self::earlier_releases::is_link_to;
 use super::ledger::Ledger;
-use super::marks::{DigestStart, Mark, start_of};
+use super::marks::{DigestStart, Mark, run_link};
 use super::refusal::Refusal;
 
 /// The bytes of a link that name the replaced deposit.
@@ -43,6 +43,11 @@ fn stems_of(digest: &Digest) -> [Stem; 2] {
     [stem(&replacement_link(digest, 0)), stem(digest)]
 }
 
+/// What is closed and ended if the run of `old` is, as seen from a replacement with this link.
+fn run_link_for(link: ShortDigest, old: &RecordedDeposit) -> ShortDigest {
+    if is_link_to(link, old) { shorten(&old.digest) } else { run_link(&old.digest) }
+}
+
 pub fn link_of(record: &RecordedDeposit) -> Option<ShortDigest> {
     record.reading.provenance.replaces
 }
@@ -62,9 +67,7 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
     match ledger.number_of(digest) {
         _ if ledger.has_left() => Err(Refusal::Left),
         _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
-        Some(number)
-            if ledger.is_retired(number) || ledger.marks().has(Mark::Retired(start_of(digest))) =>
-        {
+        Some(number) if ledger.is_retired(number) || ledger.marks().is_retired(digest) => {
             Err(Refusal::Retired(number))
         }
         _ => Ok(()),
@@ -211,9 +214,22 @@ impl<'a> Chains<'a> {
 
     /// The live deposit that takes over from this one, published or not.
     pub fn heir(self, digest: Digest) -> Option<&'a RecordedDeposit> {
-        let heirs = |old| self.replacements(old).filter(|it| self.taken_over_by(it).is_some());
-        let live = reach(heirs(digest), |it| heirs(it.digest)).into_iter();
-        live.filter(|it| self.is_live(it)).max_by_key(|it| it.number)
+        self.heirs(digest).max_by_key(|it| it.number)
+    }
+
+    fn heirs(self, digest: Digest) -> impl Iterator<Item = &'a RecordedDeposit> {
+        let next = |old| self.replacements(old).filter(|it| self.taken_over_by(it).is_some());
+        reach(next(digest), |it| next(it.digest)).into_iter().filter(move |it| self.is_live(it))
+    }
+
+    /// The live deposits that would have kept this one from being [admitted](Self::admit). So they
+    /// had been removed, and a restore has lost that.
+    pub fn outlived_by(self, new: &RecordedDeposit) -> Vec<Digest> {
+        let is_admitted =
+            |old: &&RecordedDeposit| link_of(new).is_some_and(|it| !is_link_to(it, old));
+        let old = self.predecessor(new).filter(|old| old.number < new.number).filter(is_admitted);
+        let heirs = old.into_iter().flat_map(|old| self.heirs(old.digest));
+        heirs.filter(|it| it.number < new.number).map(|it| it.digest).collect()
     }
 
     /// The other records of this file's run.
@@ -292,7 +308,7 @@ impl<'a> Chains<'a> {
     /// that withdrew a run may not have known how often its deposit had been kept.
     pub fn is_called_off(self, new: Digest, link: ShortDigest) -> bool {
         let is_run_ended = |old: &RecordedDeposit| {
-            !is_link_to(link, old) && !is_revival(link) && self.is_ended(shorten(&old.digest))
+            !is_link_to(link, old) && !is_revival(link) && self.is_ended(run_link(&old.digest))
         };
         self.is_ended(link) || self.named_by(new, link).is_some_and(is_run_ended)
     }

@@ -8,8 +8,8 @@ use directory::{Publication, RecordedDeposit};
 use library::Digest;
 use spectra::shorten;
 
-use super::{Chains, is_link_to, is_revival, link_of};
-use crate::machine::marks::{Mark, start_of};
+use super::{Chains, is_link_to, is_revival, link_of, run_link_for};
+use crate::machine::marks::run_link;
 
 impl<'a> Chains<'a> {
     /// For a directory that has these retirements, which the ledger may not have been able to take.
@@ -21,7 +21,7 @@ impl<'a> Chains<'a> {
     fn is_stopped(self, new: &RecordedDeposit) -> bool {
         self.ledger.is_retired(new.number)
             || self.also_retired.contains(&new.number)
-            || self.ledger.marks().has(Mark::Retired(start_of(&new.digest)))
+            || self.ledger.marks().is_retired(&new.digest)
     }
 
     /// It and its own replacements, as far as they could be searched among so many deposits.
@@ -59,8 +59,8 @@ impl<'a> Chains<'a> {
             // One that has gone since, and not by a curator or the administrator, was taken over.
             let is_taken_over = |old: &RecordedDeposit| {
                 !self.is_live(old)
-                    && !self.is_closed(shorten(&old.digest))
-                    && !link_of(new).is_some_and(is_revival)
+                    && link_of(new)
+                        .is_some_and(|it| !self.is_closed(run_link_for(it, old)) && !is_revival(it))
             };
             if new.number <= published || self.taken_over_by(new).is_some_and(is_taken_over) {
                 break;
@@ -80,7 +80,7 @@ impl<'a> Chains<'a> {
     pub fn inherits_from(self, new: &RecordedDeposit) -> Option<&'a RecordedDeposit> {
         let (link, old) = (link_of(new)?, self.taken_over_by(new)?);
         let is_overtaking =
-            new.number > self.ledger.published() && self.is_closed(shorten(&old.digest));
+            new.number > self.ledger.published() && self.is_closed(run_link_for(link, old));
         let is_revival = is_revival(link) && !is_link_to(link, old);
         (!is_revival && (is_overtaking || !self.ledger.is_withdrawn(&old.digest))).then_some(old)
     }
@@ -96,7 +96,7 @@ impl<'a> Chains<'a> {
         let replaced = self.recorded_among(self.ledger.marks().replaced()).map(|it| it.digest);
         replaced.filter(move |&old| {
             self.ledger.is_withdrawn(&old)
-                && !self.is_closed(shorten(&old))
+                && !self.is_closed(run_link(&old))
                 && self.replacements(old).all(|new| self.taken_over_by(new).is_none())
         })
     }
@@ -107,8 +107,9 @@ impl<'a> Chains<'a> {
         let published = self.ledger.records_after(after);
         let published = published.take_while(move |it| it.number <= self.ledger.published());
         let late = published.filter(move |new| {
-            link_of(new).is_some_and(|link| self.is_called_off(new.digest, link))
-                && self.predecessor(new).is_some_and(|old| self.is_ended(shorten(&old.digest)))
+            link_of(new).zip(self.predecessor(new)).is_some_and(|(link, old)| {
+                self.is_called_off(new.digest, link) && self.is_ended(run_link_for(link, old))
+            })
                 // The withdrawal knew of that one, so it says nothing against its revivals.
                 && !self.is_ended(shorten(&new.digest))
         });

@@ -8,15 +8,25 @@ mod packing;
 
 use std::collections::BTreeSet;
 
-use directory::ContextVersion;
+use directory::{ContextVersion, replacement_link};
 use library::Digest;
 use spectra::ShortDigest;
 
-/// The start of a digest.
+/// The start of a hash, such as a file's [name](name_of).
 pub type DigestStart = [u8; 12];
 
 pub fn start_of<const LENGTH: usize>(digest: &Digest) -> [u8; LENGTH] {
     *digest.first_chunk().expect("it is shorter than a digest")
+}
+
+/// What a mark calls a file. It is a hash, since a client may choose digests that begin alike.
+pub fn name_of<const LENGTH: usize>(file: &Digest) -> [u8; LENGTH] {
+    *replacement_link(file, 0).first_chunk().expect("it is shorter than a link")
+}
+
+/// No replacement has this link. It is closed and ended with the file's whole run.
+pub fn run_link(file: &Digest) -> ShortDigest {
+    replacement_link(file, u16::MAX)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +44,7 @@ pub enum Mark {
     Ended(ShortDigest),
     /// A curator has closed it, to keep the deposit that it names.
     Kept(ShortDigest),
-    /// The file was retired under a number which the ledger has given up.
+    /// The file was retired, though no number may show that. Release 0.4 has the start of its digest.
     Retired(DigestStart),
     /// The file has had such a number, and so perhaps a receipt.
     Displaced(DigestStart),
@@ -108,6 +118,11 @@ impl Marks {
         self.run(Mark::Retired(DigestStart::default()), read)
     }
 
+    pub fn is_retired(&self, file: &Digest) -> bool {
+        self.retired().next().is_some()
+            && [name_of(file), start_of(file)].into_iter().any(|it| self.has(Mark::Retired(it)))
+    }
+
     pub fn replaced(&self) -> impl Iterator<Item = DigestStart> {
         let read = |it| if let Mark::Replaced(file) = it { Some(file) } else { None };
         self.run(Mark::Replaced(DigestStart::default()), read)
@@ -135,7 +150,7 @@ impl Marks {
     }
 
     pub fn lost_contexts(&self, file: &Digest) -> impl Iterator<Item = ContextVersion> {
-        let start = start_of(file);
+        let start = name_of(file);
         let read = move |it| match it {
             Mark::LostContext(of, version) if of == start => Some(version),
             _ => None,
