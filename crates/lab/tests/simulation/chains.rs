@@ -5,11 +5,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{DepositPage, LINK_STEM, extend_running_hash, replacement_link};
+use directory::{DepositPage, LINK_STEM, replacement_link};
 use library::Digest;
 use rand::prelude::*;
 use search::Member;
-use spectra::{History, LabId, ShortDigest};
+use spectra::{LabId, ShortDigest};
 use spectramesh_lab::machine::{DepositName, Fact, Mark, Refusal, Request, RequestId};
 
 use crate::checker::Promises;
@@ -305,12 +305,8 @@ impl World {
         if self.chains.of(lab).next().is_none() {
             return;
         }
-        let is_covered = |files: &&Vec<Digest>| {
-            let first = files.get(..member.history.deposits as usize).unwrap_or_default();
-            History::shorten(&first.iter().fold([0; 32], |hash, it| extend_running_hash(&hash, it)))
-                == member.history.hash
-        };
-        let covered = self.directory.histories[lab].iter().rfind(is_covered);
+        let mut histories = self.directory.histories[lab].iter();
+        let covered = histories.rfind(|it| files::begin_with(it, member.history));
         let deposits = &covered.expect("an answer covers some history")[..member.deposits as usize];
         assert_eq!(self.fault_in_state(lab, deposits, &member.retired), None, "in an answer");
     }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use directory::{DepositPage, DirectoryError, Losses};
+use directory::{DepositPage, DirectoryError, Losses, closing_of};
 use library::Digest;
 use search::{Answer, Member};
-use spectra::{Query, SearchOptions};
+use spectra::{Provenance, Query, SearchOptions};
 use spectramesh_lab::machine::{Action, DirectoryChange, Fact};
 
 use crate::curators::ADA;
@@ -141,6 +141,13 @@ impl World {
         let has_left = || self.nodes[id].running.iter().any(|it| it.machine.report().has_left);
         let restores = matches!(action, Action::Change(DirectoryChange::Restore(..)));
         assert!(!(restores && has_left()), "a node that has left gives its lab back");
+    }
+
+    /// The directory has just given this deposit a new number.
+    pub fn check_link(&self, lab: usize, deposit: Provenance) {
+        let bars = || self.directory.state.bars_after(spectra::LabId(lab as u32), None).unwrap();
+        let is_closed = deposit.replaces.is_some_and(|it| bars().contains(&closing_of(&it)));
+        assert!(!is_closed, "a replacement that was called off gets a number");
     }
 
     /// The lab has just been confirmed, and must not go on in silence without a deposit.
@@ -354,11 +361,12 @@ impl World {
         readings.iter().any(|reading| exact_hits(sent, reading, &is_kept) == hits_in(answer))
     }
 
-    /// The lists of deposits that the lab's count may stand for, without a promise being broken.
+    /// The lists of deposits that the lab's count and hash may stand for, without a promise being broken.
     fn fresh_histories(&self, member: &Member, at: Instant) -> BTreeSet<&[Digest]> {
         let lab = member.id.0 as usize;
         let all = self.directory.histories[lab]
             .iter()
+            .filter(|it| files::begin_with(it, member.history))
             .filter_map(|it| it.get(..member.deposits as usize));
         let (mut fresh, mut fault) =
             (BTreeSet::new(), "an answer counts a deposit that has no record");

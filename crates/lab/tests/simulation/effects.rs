@@ -83,6 +83,7 @@ impl World {
             Action::RecordContexts(era, all) => self.record_contexts(id, era, all),
             Action::Record(era, mut deposit, RecordTerms { basis, condition, context }) => {
                 let (digest, uploads) = (deposit.digest, self.uploads_of(id, &deposit.digest));
+                let provenance = deposit.reading.provenance;
                 if let Some(context) = &context {
                     deposit.name = self.contexts.sealed(id, context);
                 }
@@ -101,6 +102,7 @@ impl World {
                         let is_new = !world.directory.present_history(lab).contains(&digest);
                         let number = world.change_lab(lab, Some(era), change)?;
                         if is_new {
+                            world.check_link(lab, provenance);
                             world.check_copies(lab, digest, &uploads);
                         }
                         world.after_change(id);

@@ -11,6 +11,12 @@ pub fn digest(file: u8) -> Digest {
     *blake3::hash(&[file]).as_bytes()
 }
 
+pub fn begin_with(files: &[Digest], history: spectra::History) -> bool {
+    let first = files.iter().take(history.deposits as usize);
+    let hash = first.fold([0; 32], |hash, file| directory::extend_running_hash(&hash, file));
+    spectra::History::shorten(&hash) == history.hash
+}
+
 /// For traces, and as its peptide.
 pub fn name(digest: &Digest) -> String {
     format!("F{}", &library::hex(digest)[59..])

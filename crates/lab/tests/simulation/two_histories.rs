@@ -157,6 +157,30 @@ fn an_old_view_gives_exact_answers_after_the_directory_and_a_whole_lab_have_gone
     }
 }
 
+/// Each history has one deposit, and the two have other precursors.
+#[test]
+fn neither_a_pin_nor_an_outline_of_a_lost_history_stands_for_the_present_one() {
+    let precursor = |file| digest(file)[0] % PRECURSORS;
+    let other = (2..).find(|&it| precursor(it) != precursor(1)).unwrap();
+    for (mut world, is_leaf_cut) in worlds().zip([false, true].repeat(12)) {
+        let empty = world.copy_disks();
+        world.save([1]);
+        let ways = match is_leaf_cut {
+            true => Vec::from_iter((0..world.nodes.len()).map(|it| (Host::Node(it), Host::Leaf))),
+            false => vec![(Host::Gateway(0), Host::Directory)],
+        };
+        world.cuts.extend(ways.into_iter().map(|way| (way, world.now + ms(40_000))));
+        world.go_back(EMPTY, Some(empty));
+        world.start_lab();
+        world.save([other]);
+        world.run_for(ms(11_000));
+        world.search_for(0, "bo", &[precursor(other)], 100);
+        world.run_for(ms(1000));
+        assert!(world.answers.last().unwrap().1.missing.contains_key(&0));
+        assert!(world.search_all().is_some());
+    }
+}
+
 #[test]
 fn disks_from_an_abandoned_history_displace_no_record_that_the_directory_still_has() {
     for mut world in worlds() {

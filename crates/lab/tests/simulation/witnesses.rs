@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use directory::{
     Command, Comparison, Delta, DirectoryError, Era, Loss, LossMark, Losses, Sighting, Witness,
-    extend_running_hash,
 };
 use rand::Rng;
 use search::{Answer, Member, Reason};
@@ -16,6 +15,7 @@ use spectra::{History, LabId};
 use spectramesh_lab::machine::{Event, Request};
 
 use crate::checker::{Sent, covered_in};
+use crate::files::begin_with;
 use crate::world::{Host, NodeId, World, ms, trace};
 
 struct Shown {
@@ -213,14 +213,8 @@ impl World {
 
     fn continues(&self, member: &Member, seen: History) -> bool {
         seen.deposits <= member.deposits
-            && self.directory.histories[member.id.0 as usize].iter().any(|files| {
-                let begins_with = |it: History| {
-                    let first = files.iter().take(it.deposits as usize);
-                    History::shorten(
-                        &first.fold([0; 32], |hash, file| extend_running_hash(&hash, file)),
-                    ) == it.hash
-                };
-                begins_with(member.history) && begins_with(seen)
-            })
+            && self.directory.histories[member.id.0 as usize]
+                .iter()
+                .any(|files| begin_with(files, member.history) && begin_with(files, seen))
     }
 }
