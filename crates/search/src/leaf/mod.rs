@@ -7,6 +7,7 @@ pub(crate) mod inbound_limit;
 mod link_lags;
 mod outdated;
 pub(crate) mod outlines;
+mod quiet_labs;
 mod ticks;
 mod window;
 
@@ -21,6 +22,7 @@ use self::hit_checks::HitChecks;
 use self::holding::Holding;
 use self::link_lags::Pings;
 use self::outlines::Outlines;
+use self::quiet_labs::{AnswerTimes, IN_USE_FOR};
 use self::ticks::{LabTicks, Ticks};
 use crate::overload::company::{Company, LONG_BUDGET};
 use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
@@ -47,6 +49,7 @@ pub(crate) struct Leaf {
     /// By fan-out.
     hit_checks: FxHashMap<u64, HitChecks>,
     ceilings_from: u32,
+    in_use_until: Option<Instant>,
 }
 
 /// One node of a lab, which may speak for no other lab.
@@ -60,6 +63,7 @@ pub(crate) struct LabLink {
     shed: ShedCounts,
     pings: Pings,
     ticks: LabTicks,
+    answer_times: AnswerTimes,
 }
 
 impl Leaf {
@@ -71,14 +75,15 @@ impl Leaf {
             company: Company::default(),
             hit_checks: FxHashMap::default(),
             ceilings_from: tuning.ceilings_from,
+            in_use_until: None,
         }
     }
 }
 
 impl LabLink {
     pub fn new(lab: LabId) -> LabLink {
-        let (shedder, holding, shed, pings, ticks) = Default::default();
-        LabLink { lab, version: 0, shedder, holding, shed, pings, ticks }
+        let (shedder, holding, shed, pings, ticks, answer_times) = Default::default();
+        LabLink { lab, version: 0, shedder, holding, shed, pings, ticks, answer_times }
     }
 
     /// The lab has spoken of a request, and so has read it.
@@ -101,7 +106,14 @@ impl Tier for Leaf {
 
     /// Together with others, so that a lab's state is fetched from memory once for them all.
     fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {
-        self.ticks.next(is_urgent(fanout, now), now)
+        if fanout.params.work != Work::LeaseRefresh {
+            self.in_use_until = Some(now + IN_USE_FOR);
+        }
+        let is_urgent = is_urgent(fanout, now);
+        if !is_urgent {
+            self.ticks.note_request(now);
+        }
+        self.ticks.next(is_urgent, now)
     }
 
     fn send(
@@ -299,6 +311,12 @@ impl Tier for Leaf {
     }
 
     fn after_message(&mut self, child: &mut Child<LabLink>, now: Instant) {
+        child.note_answer(self.in_use_until > Some(now), now);
+        // Pings that all wait behind a frame of one size are equally late, and would pass for a
+        // longer route. So here a ping that is due waits for no frame.
+        if child.link.holding.window.is_thin() && child.owes_a_word() {
+            child.keep_in_touch(now);
+        }
         if child.link.holding.wants_frame(now) {
             let round_trip = child.round_trip();
             let own_tick = self.ticks.next_of(&mut child.link.ticks, round_trip, false, now);
@@ -337,8 +355,10 @@ impl Tier for Leaf {
         // that are all behind get fewer frames, and are not hedged for being as late as the rest.
         let usual_wait = self.shedder.usual_wait();
         let trips: Duration = children.by_id.values().map(Child::round_trip).sum();
-        self.ticks.adapt(usual_wait, trips / children.by_id.len().max(1) as u32);
+        self.ticks.adapt(usual_wait, trips / children.by_id.len().max(1) as u32, now);
         for child in children.by_id.values_mut() {
+            child.link.answer_times.tick = self.ticks.needed;
+            child.check_if_idle(self.in_use_until > Some(now));
             child.extra_patience = 2 * usual_wait + child.link.holding.extra_patience();
             let for_its_queue = child.link.holding.excused_silence(child.last_heard);
             child.excused_silence =
@@ -361,6 +381,7 @@ impl Tier for Leaf {
         if child.is_ping_due(now) {
             child.link.holding.note_ping(now);
         }
+        child.ping_if_answered_late(now);
         child.link.pings.note_frame(child.is_ping_due(now), now);
         if child.link.shed.batches > 0 {
             let counts = std::mem::take(&mut child.link.shed);

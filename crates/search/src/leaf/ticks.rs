@@ -3,6 +3,10 @@
 //! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the next
 //! tick, and one frame carries them all: the rate of frames stops depending on the rate of batches.
 //!
+//! A tick follows the load. There is none while it would seldom gather two requests and the labs
+//! answer at once, and it has its full length once it gathers several or they are busy. It grows
+//! at once and shrinks slowly, since a mesh near its limit cannot afford small frames in each lull.
+//!
 //! Short ticks are shared by all labs. With long ones, every batch would wait for the leaf to work
 //! through such a burst. So the leaf then splits its requests at frequent *beats*, and each lab has
 //! ticks of its own: the farther it is, the shorter, since a batch waits for its last lab.
@@ -16,9 +20,20 @@ const URGENT_TICKS: u32 = 4;
 const LONGEST_STRETCH: Duration = Duration::from_millis(60);
 const SHORTEST_LONG_TICK: Duration = Duration::from_millis(56);
 const BEAT: Duration = Duration::from_millis(12);
+/// A full tick would gather so many requests where ticks begin, and where they reach that length.
+const GATHERED: [f64; 2] = [1.0, 4.0];
+/// The rate of requests is taken over about this time.
+const MEMORY: Duration = Duration::from_millis(500);
+/// A tick that is longer than the load needs falls to a third in about this time.
+const SHRINKS_WITHIN: Duration = Duration::from_millis(2500);
 
 pub(super) struct Ticks {
+    full_length: Duration,
+    /// What the load calls for, and the length in force.
+    pub needed: Duration,
     length: Duration,
+    /// The ordinary requests of late, each weighed by its age at this time.
+    recent: Option<(f64, Instant)>,
     stretch: Duration,
     /// The mean of the labs' round trips.
     usual_trip: Duration,
@@ -42,13 +57,32 @@ impl LabTicks {
 }
 
 impl Ticks {
-    pub fn new(length: Duration) -> Ticks {
-        Ticks { length, stretch: Duration::ZERO, usual_trip: Duration::ZERO, latest: [None; 2] }
+    pub fn new(full_length: Duration) -> Ticks {
+        let (needed, recent, stretch, usual_trip, latest) = Default::default();
+        Ticks { full_length, needed, length: full_length, recent, stretch, usual_trip, latest }
+    }
+
+    /// Counts an ordinary request.
+    pub fn note_request(&mut self, now: Instant) {
+        let gap = self.recent.map_or(Duration::ZERO, |(_, then)| now - then);
+        let kept = self.length.mul_f64((-gap.div_duration_f64(SHRINKS_WITHIN)).exp());
+        self.length = kept.max(self.needed);
+        self.recent = Some((self.recent_at(now) + 1.0, now));
+    }
+
+    fn recent_at(&self, now: Instant) -> f64 {
+        self.recent
+            .map_or(0.0, |(count, then)| count * (-(now - then).div_duration_f64(MEMORY)).exp())
     }
 
     /// Lengthens the ticks while frames wait at the labs anyway. Short ones gain little, since they
     /// are for large labs, where most of that wait is the search itself.
-    pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration) {
+    pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration, now: Instant) {
+        let ([few, many], full) = (GATHERED, self.full_length);
+        let gathered = self.recent_at(now) * full.div_duration_f64(MEMORY);
+        let by_rate = full.mul_f64(((gathered - few) / (many - few)).clamp(0.0, 1.0));
+        self.needed = by_rate.max(2 * usual_wait).min(full);
+        self.length = self.length.max(self.needed);
         self.stretch = match self.are_long() {
             true => usual_wait * 3 / 2,
             false => usual_wait / 3,
@@ -117,9 +151,25 @@ mod tests {
     use super::*;
     use crate::tuning::ms;
 
+    /// After twenty seconds of so many requests a second, and with labs that take so long.
+    fn under_load(full_length: u64, rate: u32, wait: u64) -> Ticks {
+        let (start, mut ticks) = (Instant::now(), Ticks::new(ms(full_length)));
+        (1..=20 * rate).for_each(|nth| ticks.note_request(start + ms(1000) * nth / rate));
+        ticks.adapt(ms(wait), ms(24), start + ms(20_000));
+        ticks
+    }
+
+    #[test]
+    fn there_is_no_tick_until_requests_are_frequent_or_labs_are_busy() {
+        let loads = [(1, 0), (20, 0), (50, 0), (110, 0), (20, 9), (20, 90)];
+        let lengths =
+            loads.map(|(rate, wait)| under_load(40, rate, wait).length(false).as_millis());
+        assert_eq!(lengths, [0, 0, 13, 40, 21, 70]);
+    }
+
     #[test]
     fn the_last_urgent_tick_before_an_ordinary_one_falls_on_it() {
-        let (start, mut ticks) = (Instant::now(), Ticks::new(ms(40)));
+        let (start, mut ticks) = (Instant::now(), under_load(40, 1000, 0));
         let mut next = |is_urgent, at| (ticks.next(is_urgent, start + ms(at)) - start).as_millis();
         assert_eq!([next(false, 0), next(true, 1), next(false, 2)], [0, 1, 40]);
         assert_eq!([3, 9, 23, 31, 39].map(|at| next(true, at)), [10, 10, 30, 40, 40]);
@@ -128,8 +178,7 @@ mod tests {
 
     /// When a lab that is so far away gets frames, if requests come at these times.
     fn frames(length: u64, round_trip: u64, requests: &[(u64, bool)]) -> Vec<u64> {
-        let (start, mut ticks) = (Instant::now(), Ticks::new(ms(length)));
-        ticks.adapt(Duration::ZERO, ms(24));
+        let (start, mut ticks) = (Instant::now(), under_load(length, 1000, 0));
         let (mut lab, mut gathered, mut send_at) = (LabTicks::default(), Vec::new(), None);
         let has_frame = |&at: &u64| {
             let now = start + ms(at);
@@ -159,11 +208,8 @@ mod tests {
 
     #[test]
     fn long_ticks_follow_the_wait_at_the_labs() {
-        let lengths = [(40, 30), (60, 0), (60, 30), (60, 300)].map(|(length, wait)| {
-            let mut ticks = Ticks::new(ms(length));
-            ticks.adapt(ms(wait), ms(24));
-            ticks.length(false).as_millis()
-        });
+        let lengths = [(40, 30), (60, 0), (60, 30), (60, 300)]
+            .map(|(length, wait)| under_load(length, 1000, wait).length(false).as_millis());
         assert_eq!(lengths, [50, 60, 105, 120]);
     }
 

@@ -121,13 +121,15 @@ impl Window {
             (self.let_out, self.passed) = (0, 0);
         }
         self.let_out += spectra;
+        // A ping that has left in this very instant must not pass for its frame's.
+        let left = self.pinged.map_or(now, |pinged| now.max(pinged + STAMP_GRAIN));
         let paused = Duration::ZERO;
         self.on_the_way.push_back(Flight {
             offer,
             is_costly,
             spectra,
             load,
-            left: now,
+            left,
             paused,
             round_trip,
         });
@@ -227,7 +229,11 @@ impl Window {
         let size = flight.load as f64 * pace.min(2.0);
         self.doubts_round_trip |= self.is_thin() && pace >= 1.0 && flight.round_trip > PROMPT;
         self.slowness_before = self.slowness;
-        self.slowness = (pace < 1.0).then(|| now - flight.left);
+        // A small frame is prompt on a thin link too, so that is judged by what a full one would take.
+        let fuller = if self.is_thin() { FIRST_SIZE / flight.load as f64 } else { 1.0 };
+        let beyond_trip = (now - flight.left).saturating_sub(flight.round_trip);
+        let took = now - flight.left + beyond_trip.mul_f64(fuller.max(1.0) - 1.0);
+        self.slowness = (flight.pace(flight.left + took) < 1.0).then_some(took);
         // A window that was not filled has not been shown to be too large.
         self.size = if pace < 1.0 { size } else { size.max(self.size) };
     }

@@ -98,7 +98,7 @@ pub enum Up {
     LateLinks(Vec<LabId>),
     /// By how many milliseconds these labs' latest pongs were late.
     LinkLags(Vec<(LabId, u32)>),
-    /// From a leaf, again and again: this slow lab would be overdue if it were not slow.
+    /// From a leaf: this lab has missed a check. Or, again and again: it would be overdue if it were not slow.
     Silent(LabId),
 }
 

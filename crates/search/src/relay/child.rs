@@ -86,6 +86,10 @@ pub(crate) struct Child<Link> {
     next_ping: Instant,
     /// When a child that is not live next needs attention.
     review_at: Instant,
+    /// When a live child is pinged, unless its tier has put that off by then.
+    pub check_at: Option<Instant>,
+    /// When it was pinged so while it owed no outcome, until it is heard.
+    pub checked: Option<Instant>,
 }
 
 impl<Link> Child<Link> {
@@ -116,6 +120,8 @@ impl<Link> Child<Link> {
             ping_every,
             next_ping: now,
             review_at: now,
+            check_at: None,
+            checked: None,
         }
     }
 
@@ -126,7 +132,7 @@ impl<Link> Child<Link> {
 
     pub fn hear(&mut self, now: Instant) {
         (self.last_heard, self.health, self.excused_silence) = (now, Health::Live, None);
-        self.is_excused_from_probation = false;
+        (self.is_excused_from_probation, self.checked) = (false, None);
     }
 
     /// Returns how much longer than the round trip the pong took. Queues and losses only ever add
@@ -223,6 +229,18 @@ impl<Link> Child<Link> {
         self.next_ping = self.next_ping.min(now);
     }
 
+    pub fn has_request_waiting(&self) -> bool {
+        self.outbox.iter().any(|message| matches!(message, Down::Request(_)))
+    }
+
+    pub fn owes_a_word(&self) -> bool {
+        self.owes_since().is_some()
+    }
+
+    fn owes_since(&self) -> Option<Instant> {
+        self.checked.or_else(|| Some(self.outstanding.front()?.since))
+    }
+
     pub fn is_ping_due(&self, now: Instant) -> bool {
         self.next_ping <= now
     }
@@ -265,11 +283,15 @@ impl<Link> Child<Link> {
 
     /// When `review` has something to do, unless the child speaks first.
     pub fn due(&self, tuning: &Tuning) -> Option<Instant> {
+        earlier(self.worsens_at(tuning), self.check_at.filter(|_| self.health == Health::Live))
+    }
+
+    fn worsens_at(&self, tuning: &Tuning) -> Option<Instant> {
         if self.health != Health::Live {
             return Some(self.review_at);
         }
         self.excused_silence.map(|(_, until)| until).or_else(|| {
-            let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
+            let expected = self.last_heard.max(self.owes_since()? + self.round_trip());
             Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4 + self.extra_patience)
         })
     }
@@ -294,7 +316,15 @@ impl<Link> Child<Link> {
 
     /// Returns whether its health got worse.
     pub fn review(&mut self, now: Instant, tuning: &Tuning) -> bool {
-        if self.due(tuning).is_none_or(|due| now < due) {
+        // A frame that is about to leave does as well as the ping.
+        if self.check_at.take_if(|due| *due <= now).is_some()
+            && self.health == Health::Live
+            && !self.has_request_waiting()
+        {
+            self.checked = self.checked.or(self.outstanding.is_empty().then_some(now));
+            (self.next_ping, self.send_at) = (now, Some(now));
+        }
+        if self.worsens_at(tuning).is_none_or(|due| now < due) {
             return false;
         }
         let before = self.health;

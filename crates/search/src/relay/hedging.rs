@@ -142,6 +142,10 @@ impl<T: Tier> Relay<T> {
                 child.discount_own_pause(now, lateness);
             } else if child.review(now, &self.tuning) {
                 worsened.push((id, child.health == Health::Stalled));
+                // No hedge will take a request to the lab's other leaves, so they must check it too.
+                if child.checked.is_some() && child.health == Health::Suspect {
+                    self.outputs.extend(child.routes.iter().map(|it| RelayOutput::Silent(it.lab)));
+                }
             }
         }
         for (id, is_stalled) in worsened {

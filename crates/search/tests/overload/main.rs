@@ -16,6 +16,7 @@ mod record;
 mod recovery;
 mod slow_links;
 mod slow_nodes;
+mod stalls;
 mod thin_links;
 mod turns;
 mod whole_runs;

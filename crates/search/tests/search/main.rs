@@ -21,6 +21,7 @@ mod leaf;
 mod long_texts;
 mod lying_lab;
 mod overdue;
+mod quiet_labs;
 mod quota;
 mod reasons;
 mod renumbering;
