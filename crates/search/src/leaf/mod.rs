@@ -142,13 +142,18 @@ impl Tier for Leaf {
         // A researcher's costly requests have a queue of their own.
         let is_costly = params.is_costly();
         let researcher = FxBuildHasher.hash_one(&params.researcher) ^ u64::from(is_costly);
-        let terms =
-            Offer { id: fanout.id, researcher, priority: params.priority, budget: bearable };
-        let offer = fanout.may_be_shed().then(|| {
+        let terms = Offer {
+            id: fanout.id,
+            researcher,
+            priority: params.priority,
+            budget: bearable,
+            spectra: packed.len(),
+        };
+        let may_be_shed = fanout.may_be_shed();
+        if may_be_shed {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
             self.shedder.note_work(params.priority, work, now);
-            terms
-        });
+        }
 
         let is_long = budget >= LONG_BUDGET;
         let mut shed = Vec::new();
@@ -175,7 +180,7 @@ impl Tier for Leaf {
             }
             let Some((id, child)) = id.and_then(|id| Some((id, children.get_mut(id)?))) else {
                 // Probation is no news of a slow lab, so the parent must go on doubting the silence.
-                let reason = match offer.is_some() && children.was_slow_and_is_stalled(target.lab) {
+                let reason = match may_be_shed && children.was_slow_and_is_stalled(target.lab) {
                     true => Reason::SlowAndStalled,
                     false => Self::without_path(children, target.lab),
                 };
@@ -186,10 +191,12 @@ impl Tier for Leaf {
             let own_tick = self.ticks.next_of(&mut child.link.ticks, round_trip, is_urgent, now);
             let tick = own_tick.unwrap_or(shared_tick);
             let (due, lab) = (tick + round_trip, &mut child.link.shedder);
-            let is_sent = offer.is_none_or(|offer| match is_long {
-                true => self.shedder.lets_through(lab, offer, now),
-                false => self.shedder.admit(lab, offer, due, now),
-            });
+            let terms = Offer { spectra: entries.len(), ..terms };
+            let is_sent = !may_be_shed
+                || match is_long {
+                    true => self.shedder.lets_through(lab, terms, due, now),
+                    false => self.shedder.admit(lab, terms, due, now),
+                };
             fanout.slots[place].add_try(id, is_sent);
             if !is_sent {
                 child.link.shed.add(entries.len());
@@ -202,7 +209,8 @@ impl Tier for Leaf {
             if child.health == Health::Suspect && !is_retry {
                 fanout.record(place, Outcome::Late);
             }
-            if let Some(patience) = offer.and(self.shedder.patience(lab))
+            if let Some(patience) = self.shedder.patience(lab)
+                && may_be_shed
                 && !params.names_labs
             {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
@@ -211,7 +219,7 @@ impl Tier for Leaf {
             // No cut sheds a costly request, so only the window keeps a flood of them off the link.
             let is_held = match is_costly {
                 true => is_long || weight > LIGHT_REQUEST,
-                false => is_long && offer.is_some(),
+                false => is_long && may_be_shed,
             };
             if is_held {
                 let request = child.expect(fanout, smallvec![target], entries, tick);

@@ -14,6 +14,7 @@ use super::backlog::{Backlog, USUAL_BUDGET};
 use super::company::LONG_BUDGET;
 use super::controller::{Controller, Gains};
 use super::latest_delay::LatestDelay;
+use super::pace::Pace;
 use super::priority::{Priority, RecentPriorities};
 use crate::tuning::ms;
 
@@ -47,7 +48,7 @@ const SPREAD: f64 = 6.0;
 /// A lab that waits so much longer still, and for so long, is slow for reasons of its own.
 const OUTLIER_MARGIN: f64 = 0.1;
 const OUTLIER_AFTER: Duration = ms(1000);
-/// Nothing is sent behind a request that has this delay, since it could not be answered in time.
+/// Nothing is sent that would have this delay, since it could not be answered in time.
 pub(crate) const HOPELESS_DELAY: f64 = 0.75;
 /// A slow lab is waited for during at least this share of a request's time.
 const LEAST_PATIENCE: f64 = 0.25;
@@ -71,6 +72,8 @@ pub(crate) struct Offer {
     pub priority: Priority,
     /// The time that the leaf has for it, or the less that its [company](super::company) can bear.
     pub budget: Duration,
+    /// Those that concern this lab.
+    pub spectra: usize,
 }
 
 /// A request that awaits its reply.
@@ -112,6 +115,7 @@ pub(crate) struct LabShedder {
     /// The delay of the requests that the leaf holds back from it.
     pub held_delay: f64,
     replies: LatestDelay,
+    pace: Pace,
     /// The latest request that has given way and has no reply yet, and when that was due.
     giving_way: Option<(u64, Instant)>,
     wanted: Option<Instant>,
@@ -148,7 +152,7 @@ impl LeafShedder {
         due: Instant,
         now: Instant,
     ) -> bool {
-        let is_sent = self.lets_through(lab, offer, now);
+        let is_sent = self.lets_through(lab, offer, due, now);
         if is_sent {
             lab.pending.push_back(Sent { offer, due, excused: None, was_held: false });
         }
@@ -156,10 +160,16 @@ impl LeafShedder {
     }
 
     /// The same for a request that is held back, and [pending](LabShedder::add_pending) only later.
-    pub fn lets_through(&mut self, lab: &mut LabShedder, offer: Offer, now: Instant) -> bool {
+    pub fn lets_through(
+        &mut self,
+        lab: &mut LabShedder,
+        offer: Offer,
+        due: Instant,
+        now: Instant,
+    ) -> bool {
         lab.wanted = Some(now);
         self.long_budget = Some(offer.budget).filter(|&it| it >= LONG_BUDGET);
-        !lab.turns_away(offer, now)
+        !lab.turns_away(offer, due, now)
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now)
     }
@@ -211,6 +221,9 @@ impl LeafShedder {
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             let own = (lab.delay(now) - not_its_own).max(0.0);
             lab.controller.steer_strictly(own, own.min(shared - not_its_own), LAB_AIM, lowest, now);
+            if lab.is_slow() {
+                lab.pace.note_cut();
+            }
         }
         Backlog::new(reported, count, lowest)
     }
@@ -237,6 +250,7 @@ impl Default for LabShedder {
             pending: VecDeque::new(),
             held_delay: 0.0,
             replies: LatestDelay::default(),
+            pace: Pace::default(),
             giving_way: None,
             wanted: None,
             waking_until: None,
@@ -306,15 +320,21 @@ impl LabShedder {
         }
     }
 
-    /// Whether the request could not be answered in time, behind those that have been sent.
-    fn turns_away(&self, offer: Offer, now: Instant) -> bool {
-        self.pending.front().is_some_and(|sent| offer.delay(sent.due, now) > HOPELESS_DELAY)
+    /// Whether the request could not be answered in time, behind those that have been sent. It would
+    /// wait as long as the oldest has, and at a slow lab until that has worked them off.
+    fn turns_away(&self, offer: Offer, due: Instant, now: Instant) -> bool {
+        let Some(oldest) = self.pending.front() else { return false };
+        let owed = self.pending.iter().map(|sent| (sent.offer.spectra, sent.due));
+        let foreseen = self.pace.done_with(owed).map_or(0.0, |done| offer.delay(due, done));
+        foreseen.max(offer.delay(oldest.due, now)) > HOPELESS_DELAY
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
         self.giving_way.take_if(|(latest, _)| *latest == id);
         if let Some(sent) = take(&mut self.pending, id) {
-            self.replies.note(sent.delay(now), now);
+            let delay = sent.delay(now);
+            self.replies.note(delay, now);
+            self.pace.note_reply(sent.offer.spectra, sent.due, delay < LAB_AIM, now);
         }
     }
 

@@ -52,8 +52,13 @@ impl Link {
         let query = Query { key: 1, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
         let packed = Arc::new(PackedBatch::new(&vec![query; self.spectra]));
         for id in ids {
-            let offer =
-                Offer { id: id.into(), researcher, priority: priority(id), budget: ms(600) };
+            let offer = Offer {
+                id: id.into(),
+                researcher,
+                priority: priority(id),
+                budget: ms(600),
+                spectra: 1,
+            };
             let request = Request {
                 id: offer.id,
                 budget_ms: 60_000,

@@ -2,6 +2,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::priority;
+use crate::overload::priority::Priority;
 use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
 use crate::tuning::ms;
 
@@ -31,7 +32,13 @@ impl Leaf {
         for _ in 0..steps {
             (self.now, self.batches) = (self.now + ms(10), self.batches + 1);
             let (now, priority) = (self.now, priority(self.batches));
-            let offer = Offer { id: self.batches.into(), researcher: 0, priority, budget: BUDGET };
+            let offer = Offer {
+                id: self.batches.into(),
+                researcher: 0,
+                priority,
+                budget: BUDGET,
+                spectra: 1,
+            };
             self.shedder.note_work(priority, 1.0, now);
             for (place, (lab, replies)) in self.labs.iter_mut().enumerate() {
                 if place < sent.len() && self.shedder.admit(lab, offer, now, now) {
@@ -151,7 +158,8 @@ fn a_lab_that_has_a_cut_only_for_its_silence_is_soon_suspect() {
 fn a_lab_without_a_cut_is_excused_only_while_it_owes_old_work_with_a_long_deadline() {
     let due = Instant::now();
     let is_excused = [(9600, 1000), (9600, 100), (600, 1000)].map(|(budget, heard_after)| {
-        let offer = Offer { id: 1, researcher: 0, priority: priority(1), budget: ms(budget) };
+        let offer =
+            Offer { id: 1, researcher: 0, priority: priority(1), budget: ms(budget), spectra: 1 };
         let mut lab = LabShedder::default();
         lab.add_pending(vec![(offer, due)], false);
         lab.excused_silence(due + ms(heard_after)).is_some()
@@ -198,7 +206,8 @@ fn utilisation(declined_of_ten: u64) -> f64 {
     let (mut free_at, mut worked) = (start, Duration::ZERO);
     for id in 0..15_000 {
         let now = start + ms(2 * id);
-        let offer = Offer { id, researcher: 0, priority: priority(id as u32), budget: ms(900) };
+        let offer =
+            Offer { id, researcher: 0, priority: priority(id as u32), budget: ms(900), spectra: 1 };
         leaf.shedder.note_work(offer.priority, 1.0, now);
         for (place, (lab, replies)) in leaf.labs.iter_mut().enumerate() {
             while let Some((at, id)) = replies.pop_front_if(|(at, _)| *at <= now) {
@@ -225,4 +234,30 @@ fn utilisation(declined_of_ten: u64) -> f64 {
 fn requests_that_a_slow_lab_declines_take_none_of_its_capacity() {
     let shares = [0, 8].map(utilisation);
     assert!(shares.iter().all(|&share| share > 0.9), "{shares:?}");
+}
+
+/// How many of 100 requests that come at once are sent to the first lab, above any cut.
+fn sent_of_a_burst(leaf: &mut Leaf) -> usize {
+    let (lab, now) = (&mut leaf.labs[0].0, leaf.now);
+    let priority = Priority::of(9.0);
+    let offer = |id| Offer { id, researcher: 0, priority, budget: BUDGET, spectra: 1 };
+    (1 << 20..).take(100).filter(|&id| leaf.shedder.admit(lab, offer(id), now, now)).count()
+}
+
+#[test]
+fn a_burst_is_held_to_a_slow_labs_pace_even_after_its_cut_until_the_lab_keeps_up() {
+    let [never_slow, under_cut, stood_by, recovered] =
+        [(0, 0, 0), (400, 0, 0), (400, 60, 0), (400, 60, 2)].map(|(late, idle_s, prompt_s)| {
+            let mut leaf = Leaf::new(3);
+            leaf.run(&[late, 0, 0], ms(2000));
+            leaf.run(&[], ms(1000 * idle_s));
+            leaf.run(&[0; 3], ms(1000 * prompt_s));
+            assert_eq!(leaf.patience().is_some(), (late, idle_s) == (400, 0));
+            sent_of_a_burst(&mut leaf)
+        });
+    assert_eq!([never_slow, recovered], [100; 2]);
+    assert!(
+        [under_cut, stood_by].iter().all(|sent| (1..50).contains(sent)),
+        "{under_cut}, {stood_by}"
+    );
 }
