@@ -118,7 +118,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [thresholds.md](thresholds.md) | What better thresholds could save; hurrying, bars and the size of a wave |
 | [compact-replies.md](compact-replies.md) | Replies between aggregators as a stream of bits |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
-| [quiet-labs.md](quiet-labs.md) | Pings that find lost packets and stalls before a batch does, and ticks that follow the load: a large gain, held back by one test |
+| [quiet-labs.md](quiet-labs.md) | Pings that find lost packets and stalls before a batch does, and ticks that follow the load, and the pace that bounds a burst at a slow lab |
 | [cold-frames.md](cold-frames.md) | What a frame costs among 2,000 labs: records opened in place, and ticks of each lab's own |
 | [fewer-frames.md](fewer-frames.md) | Longer ticks for waves, naps and fewer heartbeats: none carries more batches |
 | [tier-costs.md](tier-costs.md) | What a batch costs the tiers, pins that a link knows, and why gateways refuse beside idle cores |

@@ -99,7 +99,7 @@ That needs no model, holds for any spectra, and keeps K38's promise. Two earlier
 | 8d08860b: a rate of hurried spectra that halves at any strain | It finds the limit by passing it, which loses batches |
 | cdffe08c: the labs' mean wait, with a guess at what a slow lab will shed | It trades a slow lab's coverage for the median. Slow labs now wait for the whole wave |
 
-These are 200 labs of 100,000 with 3,000 researchers, at 40 batches a second on ten cores, by turns for 8 s each. Both new rows have [the pings and ticks](quiet-labs.md) that were later taken out. No checked answer was wrong.
+These are 200 labs of 100,000 with 3,000 researchers, at 40 batches a second on ten cores, by turns for 8 s each. Both new rows have [the pings and ticks](quiet-labs.md). No checked answer was wrong.
 
 | | Median wait, ms | Cores | Labs' CPU for a spectrum, µs | Hurried batches a second |
 |---|---|---|---|---|
