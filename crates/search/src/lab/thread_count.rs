@@ -42,7 +42,9 @@ impl ThreadCount {
         if self.took <= self.used.mul_f64(SHORT_AT) {
             return usize::MAX;
         }
-        let work = self.used.div_duration_f64(WORK_PER_THREAD) * parts as f64;
+        let work = self.used.div_duration_f64(WORK_PER_THREAD)
+            * parts as f64
+            * crate::switch("threads", 1.0);
         (work.ceil() as usize).max(1)
     }
 }
