@@ -52,13 +52,5 @@ pub use snapshot::Snapshot;
 pub use sort::Sorter;
 pub use tuning::Tuning;
 
-/// The set of the trials that are on.
-pub static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-
-#[inline(always)]
-fn trial(bit: u32) -> bool {
-    TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
-}
-
 #[cfg(target_endian = "big")]
 compile_error!("segments are little-endian, and are read in place");

@@ -94,7 +94,7 @@ impl Searcher {
             Method::Fast { scan, .. } if !snapshot.has_sheets() => {
                 scan.search(snapshot, scope, options, index_queries, &mut cancel_check, emit)
             }
-            Method::Fast { kernel, .. } if !snapshot.has_rows() || crate::trial(256) => {
+            Method::Fast { kernel, .. } if !snapshot.has_rows() => {
                 let finish = &mut |place, hits: &mut Ranking<'_>| {
                     hits.drain().for_each(|hit| emit(place, hit));
                 };

@@ -94,7 +94,7 @@ impl SearchThreads {
             if next == job.entry_count() {
                 return None;
             }
-            if thread_cpu_time() - started >= INLINE_CPU.mul_f64(search::switch("inline", 1.0)) {
+            if thread_cpu_time() - started >= INLINE_CPU {
                 return Some(next);
             }
         }

@@ -42,9 +42,7 @@ impl ThreadCount {
         if self.took <= self.used.mul_f64(SHORT_AT) {
             return usize::MAX;
         }
-        let work = self.used.div_duration_f64(WORK_PER_THREAD)
-            * parts as f64
-            * crate::switch("threads", 1.0);
+        let work = self.used.div_duration_f64(WORK_PER_THREAD) * parts as f64;
         (work.ceil() as usize).max(1)
     }
 }

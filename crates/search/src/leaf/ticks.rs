@@ -88,15 +88,11 @@ impl Ticks {
             false => usual_wait / 3,
         }
         .min(LONGEST_STRETCH);
-        let stretch = crate::switch("stretch", -1.0);
-        if stretch >= 0.0 {
-            self.stretch = Duration::from_millis(stretch as u64);
-        }
         self.usual_trip = usual_trip;
     }
 
     fn are_long(&self) -> bool {
-        self.length >= SHORTEST_LONG_TICK || crate::switch("own", 0.0) > 0.0
+        self.length >= SHORTEST_LONG_TICK
     }
 
     fn length(&self, is_urgent: bool) -> Duration {

@@ -214,7 +214,7 @@ impl LeafShedder {
         self.usual_wait = budget.mul_f64(shared).max(self.usual_wait.mul_f64(kept));
 
         let lowest = self.recent.lowest();
-        self.controller.steer(shared * crate::switch("adm", 1.0), LEAF_AIM, lowest, now);
+        self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
             let is_far_behind = lab.whole_delay(now) > Some(SPREAD * whole_median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));

@@ -45,9 +45,6 @@ impl HintChoice {
 
     /// The hint to use from now on.
     pub fn hint(&self) -> Hint {
-        if crate::trial(8) {
-            return Hint::FirstLevel;
-        }
         let leader = if self.lead > 0 { Hint::SecondLevel } else { Hint::FirstLevel };
         self.trial.as_ref().map_or(leader, |trial| trial.hint)
     }

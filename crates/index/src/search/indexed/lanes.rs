@@ -63,9 +63,6 @@ impl LaneSums {
         let (shorts, sheet, all) = (vectors.shorts(), range.sheet, &mut *self.sums);
         let mut queue = prefetch_queue.front::<6>();
         for &group in groups {
-            if crate::trial(32) {
-                ask_for_front(sheet.bytes(), &sheet.heads()[group as usize], u64::MAX >> 40);
-            }
             // That is all that rounding down can lose.
             let columns = [peaks as u16; LANES];
             all[group as usize % SLOTS] = GroupSums { singles: [0; LANES], columns };
@@ -113,9 +110,6 @@ impl LaneSums {
         let (all, ions, tags) = (&*self.sums, plan.dense_ions, plan.dense_tags());
         for (nth, &group) in groups.iter().enumerate() {
             queue.ask();
-            if crate::trial(1) && let Some(&later) = groups.get(nth + 4) {
-                ask_for_front(sheet.bytes(), &heads[later as usize], ions);
-            }
             let (head, sums) = (&heads[group as usize], &all[group as usize % SLOTS]);
             let (record, mut products) = (sheet.record(head), shorts.load(&sums.columns));
             for ion in ones(head.dense_ions & ions) {
@@ -137,16 +131,6 @@ impl LaneSums {
             count += usize::from(highest >= least);
         }
         candidates.keep(count);
-    }
-}
-
-#[inline(always)]
-fn ask_for_front(sheet: &[u8], head: &crate::sheet::GroupHeader, ions: u64) {
-    let start = prefetch::address_of(sheet);
-    let first = head.weights_of((head.dense_ions & ions | 1).ilog2() as usize) as usize;
-    let last = head.scales().wrapping_add(2 * LANES as u32 - 1) as usize;
-    for line in 0..4 {
-        prefetch::line(start.wrapping_add(last.min(first + line * prefetch::LINE)));
     }
 }
 

@@ -89,9 +89,8 @@ impl Kernel {
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
         let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
-        let is_large = snapshot.spectra() >= LARGE_LAB || crate::trial(4);
+        let is_large = snapshot.spectra() >= LARGE_LAB;
         let most = if is_large { MAX_UNDER_WAY_IN_LARGE_LAB } else { MAX_UNDER_WAY };
-        let most = if crate::trial(128) { 3 } else { most };
         let under_way = index_queries.len().min(most);
         buffers.resize_with(buffers.len().max(under_way), Buffers::default);
         let scratch = scratch.get_or_insert_default();

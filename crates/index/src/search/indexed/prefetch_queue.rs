@@ -151,9 +151,7 @@ impl PrefetchQueue {
 
     #[inline(never)]
     fn touch_pages(&mut self) {
-        if !crate::trial(64) {
-            self.origin.ask_for(&self.pages[..self.page_count]);
-        }
+        self.origin.ask_for(&self.pages[..self.page_count]);
         self.page_count = 0;
         let over = self.read.start - self.forgotten;
         self.lines.copy_within(over..self.queued, 0);

@@ -37,11 +37,7 @@ impl<'a> TopHits<'a, '_> {
     ) -> Result<(), Stopped> {
         let ((contests, candidates), heads) = (candidates.contests(), range.sheet.heads());
         let round = (&**query, &*plan, &*chosen);
-        for (nth, contest) in contests.iter().enumerate() {
-            if crate::trial(2) && let Some(later) = contests.get(nth + 2) && later.highest() >= query.bound_for(self.threshold) {
-                let favourite = &candidates[later.favourite()];
-                prefetch_now(&range.sheet, &heads[usize::from(favourite.group)], favourite.best_lane(vectors));
-            }
+        for contest in contests {
             if contest.highest() < query.bound_for(self.threshold) {
                 break;
             }
@@ -60,9 +56,6 @@ impl<'a> TopHits<'a, '_> {
                 let others = others.get_or_insert_with(|| contest.places(candidates));
                 let Some(next) = others.find(|&it| candidates[it].highest >= least) else { break };
                 place = next;
-                if crate::trial(16) && let Some(later) = others.clone().find(|&it| candidates[it].highest >= least) {
-                    prefetch_now(&range.sheet, &heads[usize::from(candidates[later].group)], candidates[later].best_lane(vectors));
-                }
                 prefetch_now(
                     &range.sheet,
                     &heads[usize::from(candidates[place].group)],
