@@ -104,11 +104,14 @@ pub async fn run(
     let mut share = run_unchecked(mesh, workload, settings, None).await?;
     // The nodes are idle now, so the check may use their cores.
     let ours = Cores::ours();
-    let _everywhere = Pinned::to(std::process::id(), &ours.and(&mesh.cores()), &ours);
+    let all = ours.and(&mesh.cores());
+    let _everywhere = Pinned::to(std::process::id(), &all, &ours);
+    // The common pool has a thread only for each of the load's cores.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(all.count()).build()?;
     let requests = Requests::new(&mesh.plan, workload, settings.query_stream);
     let (plan, runs) = (mesh.plan.clone(), [(requests, std::mem::take(&mut share.sample))]);
-    let exactness =
-        tokio::task::spawn_blocking(move || sample::check(&plan, &runs)).await?.remove(0);
+    let check = move || pool.install(|| sample::check(&plan, &runs));
+    let exactness = tokio::task::spawn_blocking(check).await?.remove(0);
     (share.checked, share.candidates) = (exactness.checked, exactness.candidates);
     share.violations.extend(exactness.violations);
     Ok(share)
