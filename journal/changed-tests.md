@@ -860,6 +860,8 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It imitated a snapshot, left the settlements out, and so failed on a new seed. It now writes and reads a real one | Stricter, by a second reader. It also tests the real encoder |
 | `departed_lab_gives_a_receipt` | It waits for the keepers' seats before its backup. It failed once in a crowded run, and in none of 96 repeats. We infer, and did not see, that its backup came before the first panel | Narrower by one case, which `removals.md` excludes, and otherwise the same. **The cause is unproved.** The second reader sees one more way to such a backup, which the wait does not close: the probe copies the running replica 0, which may be a follower that lags |
 | The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | The same assertions, on fewer cases over time. New cases now depend on the weekly run |
+| `snapshot_stalls_directory_with_one_down` | Each deposit has a spectrum of its own. They had all been one scan, which the lab refuses after its withdrawal | AWAITS A READER |
+| `old_mesh_is_upgraded` | It passes over three new fields, if they have the values that old data must get | AWAITS A READER |
 | The runner's tests of the known issues | They follow the generated page | Stricter, by a second reader. Every earlier disagreement is still tried, and two more |
 | `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | The same assertions, by a second reader |
 | The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | Narrower, and right, by a second reader: only a leader of 0.2.0 wrote such tails, and no later lab works beside one |

@@ -14,6 +14,11 @@ Only the leader's memory has a clean stop, until a quarter of the panel has stop
 
 A keeper that has been silent for 5 s, while others spoke, counts like one that has taken its leave. Every leader can see that for itself, so nothing more is saved. The panel changes by the usual two steps, and no safety rests on the 5 s.
 
+## What is left
+
+It is open again, since its probe failed in two of three runs before 0.5.0, and in the one run of 0.4.0. By our reading, a new leader needs up to 2 s for its first word and then 5 s of silence, and the probe stops more gateways after 7.
+Once over half of the seats have stopped, the panel can no longer change. A shorter silence would write panels after ordinary elections in a large mesh, so the cure is probably to save each clean stop.
+
 ## Cost
 
 A cut that takes a quarter of a panel of over six keepers now writes four panels.

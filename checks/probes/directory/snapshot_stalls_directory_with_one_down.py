@@ -8,7 +8,7 @@ from checks.harness.machine import compile_library
 from checks.harness.member import caller, new_deposit, record
 from checks.harness.nodes import all_well, leader_of
 from checks.harness.scene import crash, staged, start
-from checks.harness.spectra import entry
+from checks.harness.spectra import library
 from checks.harness.verdict import unstaged
 
 SLOW_SNAPSHOTS = r"""
@@ -39,7 +39,7 @@ with staged("--labs", 2) as mesh:
         all_well(replicas)
     leader = leader_of(replicas)
     snapshot = Path(leader["data_dir"]) / "snapshot"
-    deposit = lambda: mesh.at_lab(0, "/v1/deposits?name=run.mgf", entry("PEPTIDEWWK", 650.8 + next(files) / 1e4))
+    deposit = lambda: mesh.at_lab(0, "/v1/deposits?name=run.mgf", library([next(files)]).encode())
 
     def make_entries(count):
         return caller(mesh, "lab-0001", leader).repeat(record(new_deposit(os.urandom(32))) for _ in range(count))

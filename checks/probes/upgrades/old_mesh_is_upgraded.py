@@ -23,6 +23,8 @@ from checks.harness.verdict import judge, need, until, within
 need("SPECTRAMESH_OLD names the binary of the earlier release", OLD := os.environ.get("SPECTRAMESH_OLD"))
 FILES_PER_LAB, WITHDRAWN, RETIRED, MISSED = 6, 2, 3, 4  # The last three are places among a lab's files.
 FIRST_BUSY_PEPTIDE = 10_000
+# What new fields must say of old data.
+DEFAULTS = [("sightings", "everyone"), ("unidentified", 0), ("unidentified", None), ("deposited", None)]
 
 
 def peptide(number):
@@ -35,11 +37,16 @@ def library(numbers):
 
 
 def without_added_fields(after, before):
-    """A later release also says which revision read each listed deposit. Everything else is still compared."""
+    """A later release also says which revision read each listed deposit, when it came, and who gets sightings. Everything else is still compared."""
     def cut(key, rows):
         added = {"revision", "earlier_revision", "context_version"} - {field for row in before.get(key) or [] for field in row}
-        return [{field: value for field, value in row.items() if field not in added} for row in rows]
-    return {key: cut(key, value) if key[0] == "deposits" and value else value for key, value in after.items()}
+        return [{field: value for field, value in row.items() if field not in added and (field, value) not in DEFAULTS} for row in rows]
+
+    def as_before(key, value):
+        if key[0] == "policy" and value[1]:
+            return value[0], {field: it for field, it in value[1].items() if (field, it) not in DEFAULTS}
+        return cut(key, value) if key[0] == "deposits" and value else value
+    return {key: as_before(key, value) for key, value in after.items()}
 
 
 def differences(before, after):

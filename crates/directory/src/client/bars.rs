@@ -19,7 +19,15 @@ impl DirectoryClient {
 
     /// All of the certificate's lab, with the era in which the directory has them.
     pub async fn bars(&self) -> Result<(Option<Era>, Vec<[u8; 32]>), DirectoryError> {
-        let (mut all, mut era) = (Vec::new(), None);
+        self.rest_of_bars(None, Vec::new()).await
+    }
+
+    /// Likewise, if those so far were read in that `era`.
+    pub(super) async fn rest_of_bars(
+        &self,
+        mut era: Option<Era>,
+        mut all: Vec<[u8; 32]>,
+    ) -> Result<(Option<Era>, Vec<[u8; 32]>), DirectoryError> {
         loop {
             let (present, page) =
                 match self.call(Request::Bars { after: all.last().copied() }).await {

@@ -75,17 +75,22 @@ impl DirectoryClient {
                 }
                 Err(error) => return Err(error),
             };
-        if bars.len() == MAX_BARS_AT_ONCE {
-            let whole = self.marked_ledger_in_parts(lab, after, false).await?;
-            let was_confirmed = was_confirmed && whole.bars.0 == Some(era);
-            return Ok(MarkedLedger { was_confirmed, ..whole });
-        }
         let losses = losses.iter().filter_map(Loss::read).collect();
+        if bars.len() == MAX_BARS_AT_ONCE {
+            let bars = self.rest_of_bars(Some(era), bars).await?;
+            let was_confirmed = was_confirmed && bars.0 == Some(era);
+            return Ok(MarkedLedger {
+                bars,
+                was_confirmed,
+                losses,
+                page: self.ledger(after).await?,
+            });
+        }
         let page = self.rest_of_ledger(page).await?;
         Ok(MarkedLedger { bars: (Some(era), bars), was_confirmed, losses, page })
     }
 
-    /// For a replica of 0.4, and for a lab with over a page of bars.
+    /// For a replica of 0.4.
     async fn marked_ledger_in_parts(
         &self,
         lab: LabId,
@@ -95,7 +100,8 @@ impl DirectoryClient {
         if notes_start {
             self.note_start().await?;
         }
-        let (bars, losses) = tokio::try_join!(self.bars(), self.losses_on_record(lab))?;
+        // In turn, or on a thin line the short call would time out behind the long one.
+        let (bars, losses) = (self.bars().await?, self.losses_on_record(lab).await?);
         Ok(MarkedLedger { bars, was_confirmed: false, losses, page: self.ledger(after).await? })
     }
 
