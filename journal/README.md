@@ -80,6 +80,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
 | [consortia.md](consortia.md) | Labs and researchers from sheets |
+| [logins.md](logins.md) | Tokens from an OpenID Connect provider, with no change to the directory |
 | [one-name-one-key.md](one-name-one-key.md) | Whom an invitation is for, and when an earlier key ends |
 | [a-move-is-a-handover.md](a-move-is-a-handover.md) | Why a lab that moves waits until its old machine is shut out |
 | [founding.md](founding.md) | Founding a mesh from one file |

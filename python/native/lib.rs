@@ -21,7 +21,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         coverage::repeat, coverage::sum_coverage, digest, gateways::Gateways,
-        hit_table::hit_columns, reader::Reader, run::Run, study::Study, study::merge,
+        hit_table::hit_columns, reader::Reader, run::Run, saved_login, study::Study, study::merge,
         variants::Shifts,
     };
 }
@@ -32,6 +32,15 @@ fn digest(py: Python, request: &str) -> PyResult<Vec<u8>> {
     let request = from_json(request)?;
     py.detach(|| identify::digest_for(&request).map(to_json)).map_err(errors::rejected)
 }
+
+/// The gateways, the token and the file of authorities of `spectramesh login`, if that is for these `urls`.
+#[pyfunction]
+fn saved_login(urls: Option<Vec<String>>) -> PyResult<Option<SavedFields>> {
+    let saved = client::login::SavedLogin::find(urls).map_err(errors::raised)?;
+    Ok(saved.map(|it| (it.urls, it.token, it.authority)))
+}
+
+type SavedFields = (Vec<String>, String, Option<std::path::PathBuf>);
 
 /// Fails as a gateway would for the same text.
 fn from_json<T: DeserializeOwned>(json: &str) -> PyResult<T> {

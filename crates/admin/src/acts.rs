@@ -106,6 +106,15 @@ impl ActLog {
         append().with_context(|| format!("cannot log this act in {}", path.display()))
     }
 
+    /// For what is done already, so a failure only warns.
+    pub(crate) fn note_by_registrar(&self, command: [&str; 2], subjects: Vec<String>) {
+        let mut act = Act::new("registrar".to_owned(), command.map(str::to_owned).to_vec());
+        (act.outcome, act.subjects) = (Some("done".into()), subjects);
+        if let Err(error) = self.note(&act) {
+            tracing::warn!("{error:#}");
+        }
+    }
+
     /// The acts in the order in which they began, and the number of lines that are damaged. Those
     /// that 0.3.0 logged may hold tokens.
     pub fn read(&self) -> anyhow::Result<(Vec<Act>, usize)> {

@@ -17,7 +17,7 @@ use net::http::{HttpListener, TlsFiles, bearer_token};
 use tokio::sync::Mutex;
 
 use crate::files::{is_present, read_text};
-use crate::{AdminFolder, Overview, Token, mesh_metrics};
+use crate::{AdminFolder, Overview, Token, https, mesh_metrics};
 
 const TOKEN_FILE: &str = "metrics.token";
 const SHORTEST_TOKEN: usize = 32;
@@ -51,14 +51,7 @@ impl Exporter {
         address: &str,
         tls: Option<TlsFiles>,
     ) -> anyhow::Result<HttpListener> {
-        let listener = HttpListener::bind(address, &self.folder.endpoint()?).await?;
-        // The administrator's certificate has no name but that which every lab's has too.
-        ensure!(
-            tls.is_some() || listener.local_addr().ip().is_loopback(),
-            "{address} can be reached from other machines, so give --certificate and --key for \
-             HTTPS, or listen on 127.0.0.1"
-        );
-        Ok(tls.into_iter().try_fold(listener, HttpListener::with_tls)?)
+        https::listen(address, &self.folder.endpoint()?, tls, "--certificate and --key").await
     }
 
     pub async fn serve(self, listener: HttpListener, stop: impl Future<Output = ()>) {

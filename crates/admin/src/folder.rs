@@ -10,6 +10,9 @@
 //! invitations/SERIAL.toml
 //! researchers/NAME.toml  the hashes of the tokens that this name was given, one on each line
 //! intakes/HASH.txt     the same for researchers who were added together, each with the name
+//! login.toml           the provider of logins, if there is one
+//! listed.json          who may log in
+//! owners/HASH-NAME.toml  the account at the provider to which a name belongs
 //! acts.jsonl           what was done with this folder
 //! ```
 

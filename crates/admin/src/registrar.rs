@@ -1,5 +1,5 @@
-//! The one process that holds the authority's key and listens: it honours invitations and renews
-//! certificates. Searches and deposits never need it.
+//! The one process that holds the authority's key and listens: it honours invitations, renews
+//! certificates, and may offer logins. Searches and deposits never need it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::calls_under_way::CallsUnderWay;
 use crate::invitation::{InvitationRecord, Redemption, TOO_OLD};
 use crate::lab_ids::id_for;
 use crate::purpose::{InvitationTerms, Purpose, Standing};
-use crate::{Act, ActLog, AdminFolder, Unconfirmed, peer_count, unconfirmed};
+use crate::{ActLog, AdminFolder, Unconfirmed, login, peer_count, unconfirmed};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const HEAR_EVERY: Duration = Duration::from_secs(2);
@@ -48,6 +48,8 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
     registrar.folder.hear_of_revocations(&endpoint).await;
     tokio::spawn(registrar.clone().keep_hearing(endpoint.clone()));
     net::raise_open_file_limit();
+    let folder = AdminFolder::open(&registrar.folder.path)?;
+    login::start(folder, &endpoint, registrar.directory.clone()).await?;
     let mut listener = endpoint.listen(listen).await?;
     tracing::info!(address = %listener.local_addr(), "the registrar is listening");
     let mut hours = tokio::time::interval(CHECK_OWN_CERTIFICATE);
@@ -249,11 +251,7 @@ impl Registrar {
     }
 
     fn note(&self, command: [&str; 2], subjects: Vec<String>) {
-        let mut act = Act::new("registrar".to_owned(), command.map(str::to_owned).to_vec());
-        (act.outcome, act.subjects) = (Some("done".into()), subjects);
-        if let Err(error) = ActLog::in_folder(&self.folder.path).note(&act) {
-            tracing::warn!("{error:#}");
-        }
+        ActLog::in_folder(&self.folder.path).note_by_registrar(command, subjects);
     }
 
     /// A fresh read, so that nothing is signed for a caller revoked a moment ago.

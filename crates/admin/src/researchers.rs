@@ -5,6 +5,7 @@
 use anyhow::{bail, ensure};
 use directory::{Admission, DirectoryError, NewResearcher};
 
+use crate::login_records::Listed;
 use crate::{AdminFolder, Token};
 
 impl AdminFolder {
@@ -67,7 +68,16 @@ impl AdminFolder {
                 self.note_researcher(name, None)?;
             }
         }
-        Ok(())
+        // Or a claim could admit them as newcomers, who are named by their addresses. This only
+        // marks that name as taken, so a researcher who has it keeps their token.
+        let list = self.login_list()?;
+        for Listed { address, .. } in names.iter().filter_map(|name| list.get(name)) {
+            if directory::check_name(address).is_ok() {
+                directory.revoke_tokens(address, Vec::new()).await?;
+            }
+        }
+        // Last, so that a sync which was cut short finds them again.
+        self.unlist(names)
     }
 
     /// Changes nothing if a name is misspelt.

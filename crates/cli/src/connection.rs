@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use api::MeshFile;
 use client::Credentials;
+use client::login::SavedLogin;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -21,7 +22,8 @@ pub struct Connection {
     /// With --mesh, it chooses among that mesh's addresses [env: SPECTRAMESH_URL]
     #[arg(long, value_delimiter = ',')]
     url: Vec<String>,
-    /// A researcher's token to search, or a curator's to deposit [env: SPECTRAMESH_TOKEN]
+    /// A researcher's token to search, or a curator's to deposit. By default, a researcher has that of
+    /// `spectramesh login` [env: SPECTRAMESH_TOKEN]
     #[arg(long, conflicts_with = "mesh", allow_hyphen_values = true)]
     token: Option<String>,
     /// The mesh's certificate authority, as PEM. The system's are trusted too
@@ -36,7 +38,7 @@ pub struct Connection {
 impl Connection {
     /// With --mesh, as the named researcher or else the first.
     pub fn to_gateways(&self, researcher: Option<&str>) -> anyhow::Result<Credentials> {
-        self.resolve(researcher.map(|_| "--researcher"), |mesh| {
+        self.resolve(researcher.map(|_| "--researcher"), true, |mesh| {
             let mut researchers = mesh.researchers.iter();
             let researcher = researchers
                 .find(|listed| researcher.is_none_or(|name| name == listed.name))
@@ -50,7 +52,7 @@ impl Connection {
     }
 
     pub fn to_lab(&self, name: Option<&str>) -> anyhow::Result<Credentials> {
-        self.resolve(name.map(|_| "--lab"), |mesh| {
+        self.resolve(name.map(|_| "--lab"), false, |mesh| {
             let example = &mesh.labs.first().context("the mesh has no labs")?.name;
             let name = name.with_context(|| format!("name the lab, as in --lab {example}"))?;
             let lab = (mesh.lab(name)).with_context(|| {
@@ -64,6 +66,7 @@ impl Connection {
     fn resolve(
         &self,
         choosing_flag: Option<&str>,
+        is_researcher: bool,
         choose: impl Fn(&MeshFile) -> anyhow::Result<Credentials>,
     ) -> anyhow::Result<Credentials> {
         let mut credentials = match (&self.mesh, choosing_flag) {
@@ -76,7 +79,7 @@ impl Connection {
                 "{flag} works only with --mesh DIR; add that, or leave {flag} out and give --url \
                  and --token"
             ),
-            (None, None) => self.without_mesh()?,
+            (None, None) => self.without_mesh(is_researcher)?,
         };
         credentials.authority = self.ca.clone().or(credentials.authority);
         credentials.time_limit = Duration::from_secs(self.retry_for);
@@ -95,19 +98,23 @@ impl Connection {
         Ok(if self.url.is_empty() { all } else { Credentials { urls: self.url.clone(), ..all } })
     }
 
-    fn without_mesh(&self) -> anyhow::Result<Credentials> {
+    /// A researcher who gives no token has that of their login, for its own gateways.
+    fn without_mesh(&self, is_researcher: bool) -> anyhow::Result<Credentials> {
         let exported = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let urls = (!self.url.is_empty())
             .then(|| self.url.clone())
-            .or_else(|| Some(exported("SPECTRAMESH_URL")?.split(',').map(String::from).collect()))
-            .context("no mesh was named; give --mesh DIR, or --url and --token")?;
-        let token = (self.token.clone())
-            .or_else(|| exported("SPECTRAMESH_TOKEN"))
-            .context("give your token with --token, or in SPECTRAMESH_TOKEN")?;
+            .or_else(|| Some(exported("SPECTRAMESH_URL")?.split(',').map(String::from).collect()));
+        let token = self.token.clone().or_else(|| exported("SPECTRAMESH_TOKEN"));
         let authority = std::env::var_os("SPECTRAMESH_CA").filter(|path| !path.is_empty());
-        Ok(Credentials {
-            authority: authority.map(PathBuf::from),
-            ..Credentials::new(urls, &token)
-        })
+        let authority = authority.map(PathBuf::from);
+        if is_researcher
+            && token.is_none()
+            && let Some(login) = SavedLogin::find(urls.clone())?
+        {
+            return Ok(Credentials { authority: authority.or(login.authority), ..login });
+        }
+        let urls = urls.context("no mesh was named; give --mesh DIR, or --url and --token")?;
+        let token = token.context("give your token with --token, or in SPECTRAMESH_TOKEN")?;
+        Ok(Credentials { authority, ..Credentials::new(urls, &token) })
     }
 }

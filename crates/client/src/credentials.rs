@@ -41,6 +41,13 @@ impl Credentials {
     }
 
     pub(crate) fn http_client(&self) -> Result<reqwest::Client, Error> {
+        let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token.trim()))
+            .map_err(|_| Error::BadToken)?;
+        bearer.set_sensitive(true);
+        self.http_client_with(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+    }
+
+    pub(crate) fn http_client_with(&self, headers: HeaderMap) -> Result<reqwest::Client, Error> {
         if self.urls.is_empty() {
             return Err(Error::NoAddress);
         }
@@ -48,12 +55,9 @@ impl Credentials {
         for url in &self.urls {
             needs_tls |= uses_tls(url)?;
         }
-        let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token.trim()))
-            .map_err(|_| Error::BadToken)?;
-        bearer.set_sensitive(true);
 
         let mut builder = reqwest::Client::builder()
-            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+            .default_headers(headers)
             .user_agent(concat!("spectramesh/", env!("CARGO_PKG_VERSION")))
             .connect_timeout(Duration::from_secs(10))
             .redirect(reqwest::redirect::Policy::none())

@@ -21,6 +21,8 @@ pub enum Error {
     Untrusted { url: String, reason: String },
     #[error("{0}")]
     Proxy(String),
+    #[error("{0}")]
+    Login(String),
     /// The node understood the request, and asking again would not help.
     #[error(transparent)]
     Rejected(#[from] api::Problem),

@@ -154,7 +154,7 @@ async fn lost(error: reqwest::Error) -> AttemptError {
     AttemptError::Unreachable(reason)
 }
 
-fn root_cause(mut cause: &dyn std::error::Error) -> String {
+pub(crate) fn root_cause(mut cause: &dyn std::error::Error) -> String {
     while let Some(deeper) = cause.source() {
         cause = deeper;
     }

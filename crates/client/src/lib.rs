@@ -31,7 +31,11 @@ mod health;
 #[cfg(not(target_family = "wasm"))]
 pub mod identification;
 #[cfg(feature = "native")]
+mod json_calls;
+#[cfg(feature = "native")]
 mod lab;
+#[cfg(feature = "native")]
+pub mod login;
 #[cfg(feature = "native")]
 pub mod proteins;
 #[cfg(feature = "native")]
@@ -75,6 +79,8 @@ pub use error::Error;
 pub use gateways::Gateways;
 #[cfg(feature = "native")]
 pub use health::{Health, ask_health};
+#[cfg(feature = "native")]
+pub use json_calls::{reply_to, request_to};
 #[cfg(feature = "native")]
 pub use lab::{Lab, Upload};
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};

@@ -41,6 +41,7 @@ class Client:
     nothing succeeds, and `parallel` is the most batches that are in flight at once.
 
     Without `url`, `token` or `ca`, it reads `SPECTRAMESH_URL`, `SPECTRAMESH_TOKEN` and `SPECTRAMESH_CA`, as the command does.
+    With no token at all, it has that of `spectramesh login`, which is sent only to that mesh's gateways.
     """
 
     def __init__(
@@ -52,10 +53,17 @@ class Client:
         patience: float = 30,
         parallel: int = 64,
     ) -> None:
-        url = _exported("URL", "url").split(",") if url is None else url
-        token = _exported("TOKEN", "token") if token is None else token
-        ca = ca or os.environ.get("SPECTRAMESH_CA")
+        if url is None and (exported := os.environ.get("SPECTRAMESH_URL")):
+            url = exported.split(",")
         urls = [url] if isinstance(url, str) else url
+        token = os.environ.get("SPECTRAMESH_TOKEN") or None if token is None else token
+        ca = ca or os.environ.get("SPECTRAMESH_CA")
+        if token is None and (login := _native.saved_login(urls)):
+            urls, token, ca = login[0], login[1], ca or login[2]
+        if urls is None:
+            raise ValueError("give `url`, or set SPECTRAMESH_URL")
+        if token is None:
+            raise ValueError("give `token`, or set SPECTRAMESH_TOKEN")
         self._gateways = Gateways(urls, token, os.fspath(ca) if ca else None, patience, parallel)
 
     @classmethod
@@ -349,12 +357,6 @@ class Client:
         elif answer.coverage.uneven:
             warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
         return answer
-
-
-def _exported(name: str, argument: str) -> str:
-    if value := os.environ.get(f"SPECTRAMESH_{name}"):
-        return value
-    raise ValueError(f"give `{argument}`, or set SPECTRAMESH_{name}")
 
 
 def _request(options: Mapping[str, Any]) -> str:

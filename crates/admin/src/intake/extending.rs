@@ -1,11 +1,12 @@
 //! Letting tokens last longer, with the same secrets.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use net::Level;
 
-use super::rows;
+use super::rows::{self, Row};
 use crate::AdminFolder;
 
 /// Each list has names.
@@ -18,6 +19,8 @@ pub struct Extension {
     pub tokenless: Vec<String>,
     /// Their rows have no date, and none was given for all.
     pub undated: Vec<String>,
+    /// They are in the sheet, and get their tokens by logging in.
+    pub logging_in: Vec<String>,
     pub unread_columns: Vec<String>,
 }
 
@@ -33,14 +36,19 @@ impl AdminFolder {
         sheet: &Path,
         end: Option<u64>,
     ) -> anyhow::Result<Extension> {
-        let (rows, unread_columns) = rows::read(sheet, &[])?;
+        let (mut rows, unread_columns) = rows::read(sheet, &[])?;
+        // Their tokens are meant to be brief, so that the provider has its say again.
+        let (list, owners) = (self.login_list()?, self.owners()?);
+        let owned = BTreeSet::from_iter(owners.iter().map(|it| &it.name));
+        let logs_in = |row: &mut Row| list.contains_key(&row.name) || owned.contains(&row.name);
+        let logging_in = Vec::from_iter(rows.extract_if(.., logs_in).map(|row| row.name));
         let wanted = Vec::from_iter(rows.into_iter().map(|row| (row.name, row.expires.or(end))));
         ensure!(
-            wanted.iter().any(|(_, end)| end.is_some()),
+            wanted.is_empty() || wanted.iter().any(|(_, end)| end.is_some()),
             "no row of {} has a date; give --expires, or add a column called expires",
             sheet.display()
         );
-        Ok(Extension { unread_columns, ..self.extend(wanted, false).await? })
+        Ok(Extension { logging_in, unread_columns, ..self.extend(wanted, false).await? })
     }
 
     async fn extend(

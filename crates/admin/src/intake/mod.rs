@@ -4,6 +4,7 @@
 //! that it has been given before. So a command that was cut short anywhere can be repeated.
 
 mod extending;
+mod listing;
 mod rows;
 mod token_file;
 
@@ -21,7 +22,6 @@ use crate::{AdminFolder, Token};
 
 pub struct Intake {
     pub sheet: PathBuf,
-    pub tokens: PathBuf,
     /// For everybody, besides their own.
     pub groups: Vec<String>,
     /// For those whose row has no date, in seconds since 1970.
@@ -53,14 +53,19 @@ pub struct IntakeReport {
 }
 
 impl AdminFolder {
-    pub async fn add_researchers(&self, intake: &Intake) -> anyhow::Result<IntakeReport> {
+    /// Their tokens go into the file `tokens`.
+    pub async fn add_researchers(
+        &self,
+        intake: &Intake,
+        tokens: &Path,
+    ) -> anyhow::Result<IntakeReport> {
         let is_taken = |error: &anyhow::Error| {
             matches!(error.downcast_ref(), Some(DirectoryError::TakenName(_)))
         };
-        match self.take_in(intake, false).await {
+        match self.take_in(intake, tokens, false).await {
             // The folder lacks the name of somebody who was revoked, as one from a backup may.
             Err(error) if intake.taken_names == TakenNames::Skip && is_taken(&error) => {
-                self.take_in(intake, true).await
+                self.take_in(intake, tokens, true).await
             }
             outcome => outcome,
         }
@@ -75,26 +80,31 @@ impl AdminFolder {
         let (rows, _) = rows::read(sheet, &[])?;
         // Other capitals are a fault of the row, and no sign that somebody has left.
         let listed = BTreeSet::from_iter(rows.iter().map(|row| row.name.to_ascii_lowercase()));
-        let mut all = self.directory().await?.researchers().await?;
+        // A restored directory may lack the latest tokens of people who could still log in.
+        let may_log_in = self.login_list()?.into_iter().map(|(name, it)| (name, it.groups));
+        let mut all = BTreeMap::from_iter(may_log_in);
+        let present = self.directory().await?.researchers().await?;
+        all.extend(present.into_iter().map(|one| (one.name, BTreeSet::from_iter(one.groups))));
         for group in kept_groups {
             ensure!(
-                all.iter().any(|one| one.groups.contains(group)),
+                all.values().any(|groups| groups.contains(group)),
                 "nobody is in a group named {group}; correct --keep-group, or leave it out"
             );
         }
-        all.retain(|one| !listed.contains(&one.name.to_ascii_lowercase()));
-        all.retain(|one| !one.groups.iter().any(|group| kept_groups.contains(group)));
-        Ok(all.into_iter().map(|one| one.name).collect())
+        all.retain(|name, _| !listed.contains(&name.to_ascii_lowercase()));
+        all.retain(|_, groups| !groups.iter().any(|group| kept_groups.contains(group)));
+        Ok(all.into_keys().collect())
     }
 
     async fn take_in(
         &self,
         intake: &Intake,
+        tokens: &Path,
         folder_lacks_names: bool,
     ) -> anyhow::Result<IntakeReport> {
         let (rows, unread_columns) = rows::read(&intake.sheet, &intake.groups)?;
         let _alone = self.lock()?;
-        let mut tokens = TokenFile::open(&intake.tokens)?;
+        let mut tokens = TokenFile::open(tokens)?;
         let (directory, given) = (self.directory().await?, self.given_tokens()?);
         // Before all that the rows are judged by.
         let read = directory.cursor().await?;

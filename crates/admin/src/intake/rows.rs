@@ -85,7 +85,7 @@ impl Faults {
         self.note(row.line, format_args!("somebody has or had the name {}", row.name));
         self.advice = Some(
             "Give a new person another name. If they are the same people, pass --skip-existing to \
-             leave them as they are, or --replace to give them new tokens.",
+             leave them as they are, or --replace to give them new tokens or a login.",
         );
     }
 }

@@ -22,6 +22,7 @@ use anyhow::Context;
 use directory::Exclusion;
 use net::Role;
 
+pub(super) use self::researchers::written;
 use crate::logging::Logging;
 
 #[derive(clap::Args)]
@@ -70,6 +71,8 @@ enum Task {
         out: PathBuf,
     },
     /// Run the registrar, which certifies invited labs and renews certificates.
+    ///
+    /// If the folder has a login.toml, it also gives tokens to researchers who log in.
     Serve {
         /// By default, what the description of the machines says, or else 0.0.0.0:7000.
         #[arg(long, value_name = "ADDRESS")]

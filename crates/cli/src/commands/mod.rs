@@ -20,6 +20,7 @@ mod inspect;
 mod join;
 mod lab;
 mod leave;
+mod login;
 mod lookup;
 mod node;
 mod openapi;
@@ -48,6 +49,8 @@ pub enum Command {
     Lookup(Box<lookup::Arguments>),
     /// Keep searching new deposits for a file's spectra or proteins, and print each new match once.
     Follow(Box<follow::Arguments>),
+    /// Get a token by logging in at your consortium's provider, and save it for commands and Python.
+    Login(login::Arguments),
 
     // For a lab's operator.
     /// Join a mesh with an invitation, and start the lab's node.
@@ -107,6 +110,7 @@ impl Command {
             Self::Search(arguments) => search::run(*arguments),
             Self::Identify(arguments) => identify::run(*arguments),
             Self::Seen(arguments) => search::run(*arguments),
+            Self::Login(arguments) => login::run(arguments),
             Self::Lookup(arguments) => lookup::run(*arguments),
             Self::Follow(arguments) => follow::run(*arguments),
             Self::Deposit(arguments) => deposit::run(*arguments),

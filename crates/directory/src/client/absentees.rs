@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::DirectoryClient;
 use crate::revocation::in_force;
-use crate::{Delta, DirectoryError, Exclusion, Revocation};
+use crate::{Delta, DirectoryError, Exclusion, Owner, Revocation};
 
 /// What the directory has on record of those whom [`DirectoryClient::researchers`] does not list.
 #[derive(Default)]
@@ -78,6 +78,24 @@ impl Absentees {
     pub fn is_taken(&self, name: &str) -> bool {
         self.last_tokens.contains_key(name)
             || self.records.contains_key(&Revocation::TakenName(name.to_owned()))
+    }
+
+    pub fn is_taken_in_any_spelling(&self, name: &str) -> bool {
+        let noted = self.records.keys().filter_map(|record| match record {
+            Revocation::TakenName(taken) => Some(taken),
+            _ => None,
+        });
+        self.last_tokens.keys().chain(noted).any(|taken| taken.eq_ignore_ascii_case(name))
+    }
+
+    /// Whether they have a token that is not revoked. It may have expired.
+    pub fn has_live_token(&self, name: &str) -> bool {
+        self.last_tokens.get(name).is_some_and(|last| !self.has_ended(last))
+            && in_force(&self.records, &Exclusion::Dismissal(name.to_owned())).is_empty()
+    }
+
+    pub fn owners(&self) -> impl Iterator<Item = Owner> {
+        self.records.keys().filter_map(Owner::read)
     }
 
     /// Whether the directory has them and their groups, and has lost only their latest token.

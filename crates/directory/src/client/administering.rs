@@ -10,7 +10,7 @@ use crate::protocol::{Reply, Request};
 use crate::revocation::SealKey;
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
 use crate::{
-    Admission, Cursor, DirectoryError, Entrant, Exclusion, NewLab, NewResearcher,
+    Admission, Cursor, DirectoryError, Entrant, Exclusion, NewLab, NewResearcher, Owner,
     ResearcherSummary, Revocation, Roster,
 };
 
@@ -50,6 +50,10 @@ impl DirectoryClient {
         hashes: Vec<[u8; 32]>,
     ) -> Result<(), DirectoryError> {
         self.record_revocations(hashes.into_iter().map(Revocation::Token).collect()).await
+    }
+
+    pub async fn record_owner(&self, owner: &Owner) -> Result<(), DirectoryError> {
+        self.record_revocations(vec![owner.record()]).await
     }
 
     /// Each token's hash comes with its later end, in seconds since 1970. It needs level 17.

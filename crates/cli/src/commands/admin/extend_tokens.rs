@@ -26,14 +26,21 @@ impl ExtendTokens {
     /// Returns those whose tokens now last longer.
     pub async fn extend(self, folder: &AdminFolder) -> anyhow::Result<Vec<String>> {
         let end = end_after(self.expires)?;
-        let Extension { extended, unchanged, tokenless, undated, unread_columns } = match self.sheet
-        {
-            Some(sheet) => folder.extend_tokens_by_sheet(&sheet, end).await?,
-            None => folder.extend_tokens(&self.names, end.context("give --expires")?).await?,
-        };
+        let Extension { extended, unchanged, tokenless, undated, logging_in, unread_columns } =
+            match self.sheet {
+                Some(sheet) => folder.extend_tokens_by_sheet(&sheet, end).await?,
+                None => folder.extend_tokens(&self.names, end.context("give --expires")?).await?,
+            };
         println!("Tokens extended: {}{}.", extended.len(), in_brackets(&extended));
         if !unchanged.is_empty() {
             println!("Lasting as long already: {}{}.", unchanged.len(), in_brackets(&unchanged));
+        }
+        if !logging_in.is_empty() {
+            println!(
+                "Passed over, since they log in: {}{}.",
+                logging_in.len(),
+                in_brackets(&logging_in)
+            );
         }
         if !tokenless.is_empty() {
             eprintln!(

@@ -57,8 +57,12 @@ pub struct Newcomers {
     sheet: PathBuf,
     /// The private CSV file that gets the tokens. If it exists, it is added to, and those whom it
     /// lists keep their tokens.
-    #[arg(long, value_name = "FILE")]
-    tokens: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "login")]
+    tokens: Option<PathBuf>,
+    /// Give no tokens, and let everybody get theirs with `spectramesh login`. The sheet needs the column
+    /// `email`. A row's date, or --expires, then says until when they may search.
+    #[arg(long, conflicts_with = "tokens")]
+    login: bool,
     /// Also put everybody in this group. Repeat the flag for several.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     group: Vec<String>,
@@ -109,7 +113,7 @@ impl Newcomers {
             "the rest is done, but some tokens in {} have been revoked, and no command revives \
              one{}. Those people have another token. If they do not hold that one, give them a new one \
              with --replace and a new file of tokens",
-            self.tokens.display(),
+            self.tokens.unwrap_or_default().display(),
             in_brackets(&dead)
         );
         Ok(())
@@ -121,7 +125,7 @@ impl Newcomers {
         folder: &AdminFolder,
         changed: &mut Vec<String>,
     ) -> anyhow::Result<Vec<String>> {
-        let (sheet, tokens, groups) = (self.sheet.clone(), self.tokens.clone(), self.group.clone());
+        let (sheet, groups) = (self.sheet.clone(), self.group.clone());
         groups
             .iter()
             .try_for_each(|group| directory::check_name(group))
@@ -131,14 +135,21 @@ impl Newcomers {
             (_, true) => TakenNames::Skip,
             _ => TakenNames::Refuse,
         };
-        let intake =
-            Intake { sheet, tokens, groups, expires: end_after(self.expires)?, taken_names };
+        let intake = Intake { sheet, groups, expires: end_after(self.expires)?, taken_names };
         let IntakeReport { added, repeated, skipped, differing, dead, unread_columns } =
-            folder.add_researchers(&intake).await?;
-        let file = intake.tokens.display();
-        println!("New tokens in {file}: {}. Send each as you would a password.", added.len());
-        if !repeated.is_empty() {
-            println!("Already in that file, and left as they are: {}.", repeated.len());
+            match &self.tokens {
+                Some(tokens) => folder.add_researchers(&intake, tokens).await?,
+                None => folder.list_for_login(&intake).await?,
+            };
+        let (new, old) = (added.len(), repeated.len());
+        match self.tokens.as_ref().map(|it| it.display()) {
+            Some(file) => {
+                println!("New tokens in {file}: {new}. Send each as you would a password.");
+                if old > 0 {
+                    println!("Already in that file, and left as they are: {old}.");
+                }
+            }
+            None => println!("Newly listed for `spectramesh login`: {new}. Listed already: {old}."),
         }
         if !skipped.is_empty() {
             println!(
@@ -147,7 +158,12 @@ impl Newcomers {
                 in_brackets(&skipped)
             );
         }
-        if !differing.is_empty() {
+        if self.login && !differing.is_empty() {
+            let names = in_brackets(&differing);
+            eprintln!(
+                "warning: some lack the groups of their row{names}. Use `admin add-to-group`."
+            );
+        } else if !differing.is_empty() {
             eprintln!(
                 "warning: some were added before, and are revoked or lack the groups or the date of \
                  their row{}. Use `admin add-to-group` or `admin extend-tokens`, or --replace with a new file of tokens.",

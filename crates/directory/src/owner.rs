@@ -1,0 +1,68 @@
+//! To which account at a provider of logins a researcher's name belongs, for good.
+//!
+//! The directory keeps that among its sealed records, so that it outlasts a restore. Like a
+//! [loss](crate::Loss), it is written as a [taken name](Revocation::TakenName) that no researcher can
+//! have. So it needs no level, and nodes of any release keep it and pass it on.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::Revocation;
+
+/// No member's name has a space.
+const PREFIX: &str = "owner ";
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Owner {
+    pub account: [u8; 32],
+    pub name: String,
+}
+
+impl Owner {
+    /// Records hold this hash, so it must never change.
+    pub fn account_of(issuer: &str, subject: &str) -> [u8; 32] {
+        let both = postcard::to_stdvec(&(issuer, subject)).expect("they are plain data");
+        blake3::derive_key("spectramesh account at a provider 1", &both)
+    }
+
+    pub(crate) fn record(&self) -> Revocation {
+        Revocation::TakenName(format!("{PREFIX}{self}"))
+    }
+
+    pub(crate) fn read(record: &Revocation) -> Option<Owner> {
+        let Revocation::TakenName(text) = record else { return None };
+        text.strip_prefix(PREFIX)?.parse().ok()
+    }
+}
+
+impl fmt::Display for Owner {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}-{}", blake3::Hash::from(self.account), self.name)
+    }
+}
+
+impl FromStr for Owner {
+    type Err = blake3::HexError;
+
+    fn from_str(text: &str) -> Result<Owner, Self::Err> {
+        let (account, name) = text.split_once('-').unwrap_or_default();
+        Ok(Owner { account: blake3::Hash::from_hex(account)?.into(), name: name.to_owned() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_is_read_back_and_no_researcher_can_be_named_like_one() {
+        let owner = Owner { account: Owner::account_of("https://id", "7"), name: "a-b".into() };
+        assert_eq!(Owner::read(&owner.record()), Some(owner.clone()));
+        assert_eq!(Owner::read(&Revocation::TakenName(owner.to_string())), None);
+        assert!(crate::check_name(&format!("{PREFIX}a")).is_err());
+        // It is a stored format.
+        let stored =
+            blake3::derive_key("spectramesh account at a provider 1", b"\x0ahttps://id\x017");
+        assert_eq!(owner.account, stored);
+    }
+}
