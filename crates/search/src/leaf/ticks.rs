@@ -3,7 +3,7 @@
 //! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the next
 //! tick, and one frame carries them all: the rate of frames stops depending on the rate of batches.
 //!
-//! A tick follows the load. There is none while it would gather under two requests and the labs
+//! A tick follows the load. There is none while it would seldom gather two requests and the labs
 //! answer at once, and it has its full length once it gathers several or they are busy. It grows
 //! at once and shrinks slowly, since a mesh near its limit cannot afford small frames in each lull.
 //!
@@ -21,9 +21,7 @@ const LONGEST_STRETCH: Duration = Duration::from_millis(60);
 const SHORTEST_LONG_TICK: Duration = Duration::from_millis(56);
 const BEAT: Duration = Duration::from_millis(12);
 /// A full tick would gather so many requests where ticks begin, and where they reach that length.
-const GATHERED: [f64; 2] = [2.0, 4.0];
-/// The same by the labs' usual wait. The slowest of idle labs shows less than the first.
-const BUSY: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(20)];
+const GATHERED: [f64; 2] = [1.0, 4.0];
 /// The rate of requests is taken over about this time.
 const MEMORY: Duration = Duration::from_millis(500);
 /// A tick that is longer than the load needs falls to a third in about this time.
@@ -80,11 +78,10 @@ impl Ticks {
     /// Lengthens the ticks while frames wait at the labs anyway. Short ones gain little, since they
     /// are for large labs, where most of that wait is the search itself.
     pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration, now: Instant) {
-        let within =
-            |value: f64, [from, to]: [f64; 2]| ((value - from) / (to - from)).clamp(0.0, 1.0);
-        let gathered = self.recent_at(now) * self.full_length.div_duration_f64(MEMORY);
-        let by_wait = within(usual_wait.as_secs_f64(), BUSY.map(|it| it.as_secs_f64()));
-        self.needed = self.full_length.mul_f64(within(gathered, GATHERED).max(by_wait));
+        let ([few, many], full) = (GATHERED, self.full_length);
+        let gathered = self.recent_at(now) * full.div_duration_f64(MEMORY);
+        let by_rate = full.mul_f64(((gathered - few) / (many - few)).clamp(0.0, 1.0));
+        self.needed = by_rate.max(2 * usual_wait).min(full);
         self.length = self.length.max(self.needed);
         self.stretch = match self.are_long() {
             true => usual_wait * 3 / 2,
@@ -164,10 +161,10 @@ mod tests {
 
     #[test]
     fn there_is_no_tick_until_requests_are_frequent_or_labs_are_busy() {
-        let loads = [(1, 0), (45, 0), (75, 0), (110, 0), (20, 9), (20, 17), (20, 90)];
+        let loads = [(1, 0), (20, 0), (50, 0), (110, 0), (20, 9), (20, 90)];
         let lengths =
             loads.map(|(rate, wait)| under_load(40, rate, wait).length(false).as_millis());
-        assert_eq!(lengths, [0, 0, 20, 40, 3, 30, 70]);
+        assert_eq!(lengths, [0, 0, 13, 40, 21, 70]);
     }
 
     #[test]
