@@ -1,6 +1,6 @@
 # What a batch waits for in a quiet mesh
 
-**The rules below are not in the product.** They are ff70d620 and 1761f5c8, and 6c0556b0 takes them out, since [one fault test fails with them](#why-they-are-out). Revert that commit to have them back.
+The rules below are ff70d620 and 1761f5c8. They were taken out for a while, since a fault test failed with them. [A slow lab's pace](#the-test-that-kept-them-out) cured that.
 
 ## The problem
 
@@ -29,20 +29,57 @@ A lab that takes over 100 ms beyond its round trip gets neither ping. On a thin 
 | Without rule 1 | 540, 510, 516 | | |
 | Without rule 2 | | 716, 732, 757 | 2.8, 2.8, 3.1 |
 
-Rule 1 gains about 115 ms, and rule 2 about 290. [Hurrying](thresholds.md#hurrying) and rule 3 together gain the other 115 ms. Rule 3 was not timed by itself.
+Rule 1 gains about 115 ms, and rule 2 about 290. [Hurrying](thresholds.md#hurrying) and rule 3 together gain the other 115 ms.
 The checks cost about 0.5 cores, which is 0.25 ms a second for each lab and its leaf together.
 
 **Stalls still add 46, 37 and 28 ms, where the goal was 30.** A stall that began in the last 0.8 s is not known yet. Quicker checks would cost idle labs more, and quicker verdicts would strike healthy ones.
-In virtual time, `stalls_add_little_to_the_median_wait_at_any_load` holds them to 30 ms.
+In virtual time they add 28, 17 and 17 ms at 0.3, 1 and 10 batches a second, and `stalls_add_little_to_the_median_wait_at_any_load` holds them to 30.
 
-## Why they are out
+## Ticks by themselves
 
-With them, 79 of the 80 overload simulations pass, and all other tests of the search. `a_slow_links_queue_drains_and_holds_up_no_other_lab` fails on its seed: after 35 s a slow lab's queue reaches 1.6 s, where 1 s is allowed.
+200 labs of 100,000 at 40 batches of mean 100 a second, on 32 cores of a virtual AMD EPYC. One build changed its rule while the mesh ran, by turns for 8 s each on seeds 7841 to 7843. No checked answer was wrong.
+We meant to simulate the global network, but `up` defaults to `--wan lan`. So these waits have no round trips and no losses, and show only what the nodes add.
 
-We traced that run. The lab's cut was steady near 3.3, where it lets about five batches a second through, by their random priorities. Five came within 0.3 s. A leaf turns batches away only once the oldest is 450 ms late, so nothing stopped them.
-The rules do not cause that. They change which batches meet the cut. On an earlier commit, three seeds passed with them, and one of the three failed in the same way with them switched off.
+| | Median wait, ms | Cores | Frames to labs a second |
+|---|---|---|---|
+| Always the full tick, as in 0.4.0 | 48, 50, 47 | 3.1, 3.1, 2.9 | 4,200 |
+| **Rule 3** | 44, 43, 42 | 3.2, 3.1, 3.0 | 5,200 |
+| No tick at all | 17, 17, 16 | 3.7, 3.7, 3.6 | 7,900 |
 
-The cure that we would try is to send a lab under a cut no more than it can answer in time, by what it owes and its pace. That touches every test of slow labs, and was not built.
+So rule 3 gained only 5 ms of a possible 31 there. It grows at once and shrinks slowly, so it follows the peaks of the rate and of the slowest lab's wait.
 
-`single_spectra_are_served_beside_a_hundred_runs_that_each_send_little` sits at its limit too. On six other seeds of that earlier commit it passed three times with the rules, and three times with them switched off.
-Where we looked, its losses came in the ninth and tenth second after the runs began.
+With the global network we ran 200 labs of 20,000 at the same load, with 1% stalled. That was one mesh on eight cores of a busy host, by turns for 8 s each. Every batch was good, and no checked answer was wrong.
+
+| | Median wait, ms | Cores | Frames to labs a second |
+|---|---|---|---|
+| Always the full tick | 415, 413, 412 | 3.1, 3.0, 3.3 | 4,300 |
+| **Rule 3** | **385, 388, 389** | 3.2, 3.1, 2.8 | 6,100 |
+| A quarter of the rate counts, and 10 ms less of the wait, which leaves hardly any tick | 378, 381, 378 | 3.5, 3.5, 3.4 | 7,800 |
+
+**Here rule 3 gains 26 ms by itself,** and nearly all batches were hurried. The wait is under the goal of 410 ms, but these labs are a fifth of the size for which that was set.
+
+Shorter ticks would gain 8 ms more, for a seventh more CPU, so we kept rule 3. Two designs of them were built.
+One let a leaf with few labs begin its ticks at a higher rate, and failed three of the first 33 overload simulations. The other began them at two requests a tick and a wait of 12 ms, and passed all 80.
+It is in the history as "Hold no batch for a tick while labs are idle and batches are few", and was not timed itself.
+
+## The test that kept them out
+
+`a_slow_links_queue_drains_and_holds_up_no_other_lab` gives one lab a link that carries a fifteenth of its work, and allows a queue of 1 s after 35 s. With the rules it failed on its seed, as it does on others without them.
+We had traced that to a cut, which lets batches through by their random priorities: five came within 0.3 s, and a leaf turned nothing away until the oldest was 450 ms late.
+
+So the leaf now foresees a request's wait, from the spectra that the lab owes and its *pace*: the time for which it has lately owed a reply, over the spectra that it answered. The limit is the same 450 ms.
+
+| With the pings and ticks, on seeds 1 to 40 | Seeds passed | Longest queue after 35 s | Batches that cover the slow lab |
+|---|---|---|---|
+| Only the age of the oldest request | 33 | 3.1 s | 1.4% |
+| The pace, while the lab has a cut | 32 | 2.0 s | 1.7% |
+| **The pace, until the lab has shown that it keeps up** | **40** | 0.54 s | 1.8% |
+
+**Our first cure passed the test's own seed, and cured nothing.** In each of the five failures that we then traced, the burst came from the lab's other leaf. A regional had sent it about 150 ms of work, as it does when a packet to the first leaf is lost.
+That leaf had long dropped its cut, and put 1.5 s on the link with its first frame. So the pace now outlives the cut, and is dropped only after 50 prompt replies in a row.
+
+- **It is one more rule, not one fewer.** It widens the test for hopeless requests, and the age stays for a lab that is silent. We did not try whether it makes another rule needless.
+- **A lab that never had a cut is not held to a pace.** One lost packet, or the fixed cost of a small batch, would pass for a slow link. So the first flood at each leaf is as before: 10 to 20 s of queue in this test.
+- **A leaf that stands by may keep an old pace for long.** A lab that has recovered meanwhile can miss part of that leaf's first frames, until its first replies are back.
+
+All 80 overload simulations pass on their seed. Only this one ran on other seeds. `single_spectra_are_served_beside_a_hundred_runs_that_each_send_little` had passed three of six other seeds, with the pings and without.
