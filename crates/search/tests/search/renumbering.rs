@@ -37,6 +37,16 @@ fn ask_for(
     selection: &Selection,
     at_lab: &[u32],
 ) -> FrameActions {
+    ask_with(view, params, selection, at_lab, Lease::without_peers(10))
+}
+
+fn ask_with(
+    view: &View,
+    params: BatchParams,
+    selection: &Selection,
+    at_lab: &[u32],
+    lease: Lease,
+) -> FrameActions {
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
     let batch = view.route(params, PackedBatch::new(&[query]), selection);
     let request = Request {
@@ -57,7 +67,7 @@ fn ask_for(
         retired_at_least: 0,
         damaged: false,
         keeps_up: false,
-        lease: Lease::without_peers(10),
+        lease,
     };
     let mut access = Access { policy: Policy::default(), budgets: Budgets::new(u64::MAX, 0, 0) };
     let frame = vec![Down::Request(request)];
@@ -88,6 +98,29 @@ fn a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_n
     let actions = ask(&view, BatchParams { require_lease: true, ..BatchParams::default() }, &[]);
     let named = actions.searches[0][0].word.named.as_ref().unwrap();
     assert_eq!((named.history.deposits, named.is_of_another_era), (10, true));
+}
+
+/// The eleventh deposit may have replaced the fifth.
+#[test]
+fn a_node_names_no_retirement_before_it_has_indexed_all_that_is_published() {
+    let mut view = View::default();
+    view.add_bins(LabId(0), &Bins::all());
+    view.set_member(Member {
+        id: LabId(0),
+        name: "lab".into(),
+        contact: "".into(),
+        deposits: 10,
+        retired: Retirements::default(),
+        history: Default::default(),
+        is_confirmed: true,
+    });
+    let retired_in_search = |published| {
+        let params = BatchParams { is_tentative: true, ..BatchParams::default() };
+        let lease = Lease::without_peers(published);
+        let actions = ask_with(&view, params, &Selection::default(), &[5], lease);
+        actions.searches[0][0].targets[0].pin.retired
+    };
+    assert_eq!([10, 11].map(retired_in_search), [1, 0]);
 }
 
 #[test]
