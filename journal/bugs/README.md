@@ -94,6 +94,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W485 | [After a restore from a backup of 0.2.0, a bare number could withdraw another file](W485-bare-number-of-a-false-record.md) |
 | W487 | [Marks confused deposits whose digests begin alike](W487-marks-confuse-alike-digests.md) |
 | W488 | [A restore that lost the retirement of a replacement doubled its run](W488-lost-retirement-doubles-a-run.md) |
+| W489 | [A withdrawal that a power cut had interrupted was listed as done, and stayed searched](W489-half-made-withdrawal-stays-searched.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |

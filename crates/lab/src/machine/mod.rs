@@ -265,7 +265,12 @@ impl LabMachine {
             }
             Event::Bars { era, digests, was_confirmed } => {
                 reconciler.on_marks(era, was_confirmed);
+                let withdrawn = inventory.ledger().withdrawn().len();
                 bars.on_read(era, digests, inventory);
+                // The directory may lack their numbers, and the read that brings them does not check.
+                if inventory.ledger().withdrawn().len() > withdrawn {
+                    reconciler.request();
+                }
             }
             Event::Barred(outcome) => bars.on_written(outcome, reconciler, turn),
             Event::LossesRecorded(outcome) => {

@@ -178,3 +178,17 @@ fn a_number_that_only_a_backup_of_release_0_2_knows_withdraws_nothing_without_it
         assert_eq!(world.published(), (1, vec![1]));
     }
 }
+
+#[test]
+fn a_withdrawal_that_only_the_directorys_marks_have_is_finished() {
+    let mut world = lab_of(1);
+    world.save([1]);
+    world.stop_node(0, true);
+    world.promises[0].asked_to_withdraw.insert(digest(1));
+    world.change_lab(0, None, LabChange::Bar(vec![digest(1)])).unwrap();
+    world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(22_000));
+    world.start_node(0);
+    world.run_for(ms(40_000));
+    assert_eq!(world.published(), (1, vec![1]));
+    assert!(world.nodes[0].disk.files.is_empty());
+}
