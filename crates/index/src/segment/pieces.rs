@@ -1,6 +1,6 @@
 //! The layout of a segment that stays on the disk, because its index has outgrown the memory.
 //!
-//! Its body is a row of *pieces*, each a short block of [rows](crate::rows). Only their table is in
+//! Its body is a row of *pieces*, each a short block of [rows]. Only their table is in
 //! memory. It has each one's checksum, and no byte is used before it has passed that.
 
 use std::fs::File;
