@@ -138,6 +138,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W100 | [A lab with half a million records is `stalled` for a moment after its start](W100-old-lab-stalls-after-its-start.md) |
 | W300 | [After an orderly shutdown, one replica that does not return stops all searches](W300-shutdown-needs-every-replica.md) |
 | W301 | [A replica's `/healthz` says `ok` while it serves nobody](W301-waiting-replica-is-called-well.md) |
+| W460 | [A gateway that sleeps through an accepted loss lacks the lab, and may bring the loss back](W460-gateway-sleeps-through-an-acceptance.md) |
 | W302 | [`lab doctor` blames the clock for lapsed certificates](W302-doctor-blames-the-clock.md) |
 | W230 | [A node that reaches the directory but no peer answers a blocked researcher](W230-node-without-peers-ignores-a-noted-block.md) |
 | W231 | [A USI with a placeholder for its collection takes a run's name out of the lab](W231-placeholder-usi-names-a-private-run.md) |

@@ -59,7 +59,7 @@ pub use hearing::Hearing;
 pub use held::HeldRevocations;
 pub use keeping::keep_forever;
 pub use loss::{Loss, LossMark, Losses, Sighting, proven_prefix};
-pub use notice::{Notice, RetirementNotice};
+pub use notice::{AcceptanceNotice, Notice, RetirementNotice};
 pub use notice_board::{NoticeBoard, PostedNotice};
 pub use numbering::{Dispute, Numbering, Settlement, Side};
 pub use owner::Owner;

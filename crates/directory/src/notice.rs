@@ -1,15 +1,16 @@
-//! A *notice* tells a node that is cut off from the directory of the administrator's removals.
+//! A *notice* tells a node that is cut off from the directory of the administrator's removals,
+//! and of the losses that were accepted.
 //!
 //! A replica signs it with the key of its certificate. So any node can pass it on, and none can make
 //! one up. A replayed one can only name what the directory has once removed.
 
 use net::{Endpoint, Identity, Role, Signed};
 use serde::{Deserialize, Serialize};
-use spectra::LabId;
+use spectra::{History, LabId};
 
 use crate::keepers::{Word, is_keeper};
 use crate::revocation::Seal;
-use crate::{DirectoryError, Era, SealedRevocation, extend_running_hash};
+use crate::{DirectoryError, Era, Loss, SealedRevocation, Sighting, extend_running_hash};
 
 /// Retirements have no tag, and no lab's id begins with these bytes.
 const TAGGED: [u8; 5] = [0xff; 5];
@@ -32,6 +33,8 @@ pub enum Notice {
     Closed(Era),
     /// The keeper of this name answers that, and signs it itself.
     Word(String, Word),
+    /// A node of 0.4.0 ignores it, and does not pass it on.
+    Acceptance(AcceptanceNotice),
 }
 
 /// Within an era, a later notice on a topic takes the place of an earlier one.
@@ -41,6 +44,7 @@ pub(crate) enum Topic {
     Removals { stretch: u64 },
     Closed,
     Word(String),
+    Acceptance(LabId),
 }
 
 impl Topic {
@@ -71,6 +75,7 @@ impl Notice {
     pub(crate) fn era(&self) -> Era {
         match self {
             Notice::Retirements(RetirementNotice { era, .. })
+            | Notice::Acceptance(AcceptanceNotice { era, .. })
             | Notice::Removals { era, .. }
             | Notice::Closed(era)
             | Notice::Word(_, Word { era, .. }) => *era,
@@ -85,12 +90,14 @@ impl Notice {
             }
             Notice::Closed(_) => Topic::Closed,
             Notice::Word(keeper, _) => Topic::Word(keeper.clone()),
+            Notice::Acceptance(notice) => Topic::Acceptance(notice.lab),
         }
     }
 
     pub(crate) fn revision(&self) -> u64 {
         match self {
             Notice::Retirements(RetirementNotice { revision, .. })
+            | Notice::Acceptance(AcceptanceNotice { revision, .. })
             | Notice::Removals { revision, .. } => *revision,
             Notice::Closed(_) | Notice::Word(..) => 0,
         }
@@ -131,6 +138,52 @@ impl Notice {
             *previous = postcard::from_bytes(rest).ok();
         }
         Some(notice)
+    }
+}
+
+/// All that a lab was found to have lost in this era has been mended or accepted. A gateway that has
+/// not read the directory since an earlier era still pins the lab to what it had then.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptanceNotice {
+    pub lab: LabId,
+    pub era: Era,
+    /// That of the lab's latest record of a loss.
+    pub revision: u64,
+    /// The latest eras that are known to have run before this one, in its history or in another.
+    pub earlier_eras: Vec<Era>,
+    /// The records of the acceptances.
+    pub records: Vec<SealedRevocation>,
+    /// What the lab has published now.
+    pub history: History,
+    /// As in a [`RetirementNotice`].
+    pub skipped: u32,
+    pub retired: Vec<u32>,
+}
+
+impl AcceptanceNotice {
+    /// So many fit in a notice beside the rest. A gateway that has seen what the others name must wait for the directory.
+    pub(crate) const MAX_RECORDS: usize = 40;
+
+    pub fn given_up(&self) -> impl Iterator<Item = Loss> {
+        Loss::among(&self.records).map(|(loss, _)| loss)
+    }
+
+    /// Every history of at most so many deposits is given up.
+    pub fn lost_deposits(&self) -> u32 {
+        let counts = self.given_up().filter_map(|loss| match loss.what {
+            Sighting::Deposits(seen) => Some(seen.deposits),
+            Sighting::Removal(_) => None,
+        });
+        counts.max().unwrap_or(0)
+    }
+
+    /// Without those that the lab has made again.
+    pub fn lost_removals(&self) -> Vec<u32> {
+        let numbers = self.given_up().filter_map(|loss| match loss.what {
+            Sighting::Removal(number) => Some(number),
+            Sighting::Deposits(_) => None,
+        });
+        numbers.filter(|number| !self.retired.contains(number)).collect()
     }
 }
 

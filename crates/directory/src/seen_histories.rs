@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use spectra::LabId;
@@ -11,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::storage::file;
-use crate::{Delta, DirectoryClient, HeldRevocations, LossMark, Witness};
+use crate::{AcceptanceNotice, Delta, DirectoryClient, HeldRevocations, LossMark, Witness};
 
 /// Between two writes, and between two calls about the same labs.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// The labs that have none are missing from answers.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct SeenHistories(watch::Sender<Seen>, DirectoryClient);
 
 struct Seen {
@@ -58,6 +60,14 @@ impl SeenHistories {
             seen.witness.on_rewind();
             seen.due.clear();
         });
+    }
+
+    /// Its records are kept too, so that the acceptance does not pass for a new one after a restart.
+    pub async fn on_acceptance(&self, notice: &AcceptanceNotice, held: &Arc<HeldRevocations>) {
+        if self.0.send_if_modified(|seen| seen.witness.on_acceptance(notice)) {
+            held.merge(&notice.records);
+            held.save().await;
+        }
     }
 
     /// The `unplaced` labs are not judged, since a retirement of theirs is still being given back.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spectra::{History, LabId};
 
-use crate::{Delta, LabUpdate, Loss, LossMark, Losses, Sighting};
+use crate::{AcceptanceNotice, Delta, Era, LabUpdate, Loss, LossMark, Losses, Sighting};
 
 /// What the gateway's file holds: histories, and the removed numbers of each lab in their order.
 pub type Memories = (BTreeSet<(LabId, History)>, Vec<(LabId, Vec<u32>)>);
@@ -51,6 +51,8 @@ pub struct Witness {
     losses: Losses,
     /// The acceptances that it has first heard of after all the sightings that are in doubt.
     accepted_since: Vec<Loss>,
+    /// That of the latest page.
+    era: Option<Era>,
 }
 
 impl Witness {
@@ -80,6 +82,7 @@ impl Witness {
 
     /// A lab that is not confirmed must vouch for its counts, so it is pinned to what was seen.
     pub fn on_page(&mut self, page: &mut Delta) {
+        self.era = Some(page.cursor.era);
         let accepted = Loss::among(&page.revocations).filter(|it| it.1 == LossMark::Accepted);
         self.accepted_since.extend(accepted.map(|it| it.0).filter(|it| !self.losses.is_closed(it)));
         self.losses.extend(Loss::among(&page.revocations));
@@ -103,6 +106,28 @@ impl Witness {
         for lab in page.labs.iter().filter(|lab| !self.doubts.contains_key(&lab.id)) {
             self.unjudged.remove(&lab.id);
         }
+    }
+
+    /// What was given up makes way for what the lab has had since, as if the directory had been read and
+    /// asked then. Otherwise a restore from before the acceptance would bring the same loss back.
+    /// Says whether it was news, and later than all that was seen.
+    pub fn on_acceptance(&mut self, notice: &AcceptanceNotice) -> bool {
+        let is_later = self.era.is_some_and(|era| notice.earlier_eras.contains(&era));
+        if !is_later || notice.given_up().all(|loss| self.losses.is_closed(&loss)) {
+            return false;
+        }
+        let (lost_deposits, lost_removals) = (notice.lost_deposits(), notice.lost_removals());
+        for seen in [&mut self.latest, &mut self.doubts]
+            .into_iter()
+            .filter_map(|all| all.get_mut(&notice.lab))
+        {
+            if seen.histories.last().is_some_and(|longest| longest.deposits <= lost_deposits) {
+                seen.histories = [notice.history].into();
+            }
+            remove_all(&mut seen.removals, &lost_removals);
+        }
+        self.losses.extend(notice.given_up().map(|loss| (loss, LossMark::Accepted)));
+        true
     }
 
     /// An ordinary restore may lose what is not published, so that is left out.

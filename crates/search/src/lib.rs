@@ -25,6 +25,7 @@ mod relay;
 mod tuning;
 
 pub use aggregator::Aggregator;
+pub use gateway::accepted_loss::AcceptedLoss;
 pub use gateway::answer_roster::AnswerRoster;
 pub use gateway::coordinator::{BatchId, Coordinator};
 pub use gateway::freshness::{Freshness, Moment, Page, REFRESH_EVERY, TICK};

@@ -7,8 +7,12 @@ use net::{Level, Role};
 use spectra::LabId;
 
 use super::State;
+use crate::era::REMEMBERED;
 use crate::keepers::is_keeper;
-use crate::{Cursor, Exclusion, Notice, RetirementNotice, Revocation};
+use crate::{
+    AcceptanceNotice, Cursor, Era, Exclusion, Loss, LossMark, Losses, Notice, RetirementNotice,
+    Revocation,
+};
 
 fn names_a_researcher(notice: &Notice) -> bool {
     let Notice::Removals { records, .. } = notice else { return false };
@@ -16,6 +20,12 @@ fn names_a_researcher(notice: &Notice) -> bool {
         Revocation::Excluded(subject, _) => !matches!(subject, Exclusion::Suspension(_)),
         _ => false,
     })
+}
+
+/// How many of a lab's retirements a notice leaves out, and the rest.
+fn latest_of(retired: &[u32]) -> (u32, Vec<u32>) {
+    let skipped = retired.len().saturating_sub(RetirementNotice::MAX_RETIRED);
+    (skipped as u32, retired[skipped..].to_vec())
 }
 
 impl State {
@@ -28,6 +38,9 @@ impl State {
             all.extend(removals.filter(|notice| role != Role::Lab || !names_a_researcher(notice)));
             let is_awaited = is_keeper(role) && self.awaits_keepers();
             all.extend(is_awaited.then_some(Notice::Closed(self.eras.current)));
+        }
+        if is_keeper(role) {
+            all.extend(self.acceptances_since(cursor).into_iter().map(Notice::Acceptance));
         }
         all
     }
@@ -85,13 +98,66 @@ impl State {
         notices.collect()
     }
 
+    /// One for each lab whose losses have changed since the cursor, if that has left none open.
+    pub fn acceptances_since(&self, cursor: Cursor) -> Vec<AcceptanceNotice> {
+        let after = self.noticed_by(cursor, Role::Gateway).max(self.eras.began_after());
+        let made = self.revocations.made_in((Excluded(after), Unbounded));
+        let latest = made.filter_map(|(revision, it)| Some((Loss::read(it)?.0.lab, revision)));
+        let latest = BTreeMap::from_iter(latest).into_iter();
+        latest.filter_map(|(id, revision)| self.acceptance(id, revision)).collect()
+    }
+
+    fn acceptance(&self, id: LabId, revision: u64) -> Option<AcceptanceNotice> {
+        let lab = self.labs.get(&id).filter(|lab| lab.confirmed_at.is_some())?;
+        let (era, losses) = (self.eras.current, self.losses_of(id));
+        let mut accepted = losses.clone();
+        accepted.retain(|(loss, mark)| *mark == LossMark::Accepted && loss.era == era);
+        // Deposits sort first, and are not to be cut off.
+        accepted.sort_by_key(|(loss, _)| loss.what);
+        accepted.truncate(AcceptanceNotice::MAX_RECORDS);
+        let records =
+            Vec::from_iter(accepted.iter().filter_map(|(it, mark)| self.sealed(&it.record(*mark))));
+        let (history, (skipped, retired)) =
+            (lab.deposits.history_with(lab.published), latest_of(&lab.retired));
+        let is_settled = Losses::from_iter(losses).open().next().is_none();
+        (is_settled && !records.is_empty() && history.deposits == lab.published).then(|| {
+            let earlier_eras = self.earlier_eras();
+            AcceptanceNotice {
+                lab: id,
+                era,
+                revision,
+                earlier_eras,
+                records,
+                history,
+                skipped,
+                retired,
+            }
+        })
+    }
+
+    /// An era runs only once. So one whose opening the keepers have given back was over before this
+    /// began, although a restore has taken it out of this history.
+    fn earlier_eras(&self) -> Vec<Era> {
+        let opened = self.revocations.made_in(..).rev().filter_map(|(_, record)| match record {
+            Revocation::Opened(era) if !self.eras.include(*era) => Some(*era),
+            _ => None,
+        });
+        let ended = self.eras.latest_ended().into_iter().map(|(era, _)| era);
+        ended.chain(opened.take(REMEMBERED)).collect()
+    }
+
     fn notice(&self, id: LabId, revision: u64) -> Option<RetirementNotice> {
         let lab = self.labs.get(&id).filter(|lab| !lab.revoked)?;
-        let skipped = lab.retired.len().saturating_sub(RetirementNotice::MAX_RETIRED);
-        let retired = lab.retired[skipped..].to_vec();
+        let (skipped, retired) = latest_of(&lab.retired);
         let digests = retired.iter().map(|&number| Some(lab.deposits.get(number)?.digest));
         let files = RetirementNotice::hash_of(digests.collect::<Option<Vec<_>>>()?);
-        let (era, skipped) = (self.eras.current, skipped as u32);
-        Some(RetirementNotice { lab: id, era, revision, skipped, retired, files })
+        Some(RetirementNotice {
+            lab: id,
+            era: self.eras.current,
+            revision,
+            skipped,
+            retired,
+            files,
+        })
     }
 }

@@ -185,6 +185,7 @@ impl World {
 
     fn refresh_leases(&mut self, id: usize) {
         let Gateway { view, freshness, coordinator, .. } = &mut self.gateways[id];
+        self.witnesses.pass_acceptances_to(id, view);
         if let Some((batch, cut_off)) = freshness.lease_refresh(view, self.now) {
             coordinator.submit(batch, cut_off, self.now);
             self.poll_gateway(id);

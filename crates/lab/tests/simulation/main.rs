@@ -4,6 +4,7 @@
 //! One seed gives one schedule. `SEEDS=0..1000000` runs others than the usual ones, on `THREADS`
 //! threads, and `SEEDS=17 TRACE=1` prints all that happens in one.
 
+mod accepted_losses;
 mod chains;
 mod checker;
 mod contexts;

@@ -80,7 +80,7 @@ impl World {
     }
 
     /// Returns why the lab is missing, if it is.
-    fn search_all(&mut self) -> Option<Reason> {
+    pub fn search_all(&mut self) -> Option<Reason> {
         self.search_for(0, "bo", &Vec::from_iter(0..PRECURSORS), 100);
         self.run_for(ms(1000));
         self.answers.last().unwrap().1.missing.get(&0).copied()

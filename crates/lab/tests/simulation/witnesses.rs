@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use directory::{
-    Command, Comparison, Delta, DirectoryError, Era, Loss, LossMark, Losses, Sighting, Witness,
+    AcceptanceNotice, Command, Comparison, Cursor, Delta, DirectoryError, Era, Loss, LossMark,
+    Losses, Sighting, Witness,
 };
 use rand::Rng;
-use search::{Answer, Member, Reason};
+use search::{AcceptedLoss, Answer, EraId, Member, Reason, View};
 use spectra::{History, LabId};
 use spectramesh_lab::machine::{Event, Request};
 
@@ -30,6 +31,25 @@ pub struct Witnesses {
     /// By gateway. Without any, gateways are as good as new after each restore.
     all: Vec<Witness>,
     shown: BTreeMap<LabId, Vec<Shown>>,
+    /// Gateways hear every one again and again, however many restores have followed.
+    pub acceptances: Vec<AcceptanceNotice>,
+}
+
+impl Witnesses {
+    pub fn pass_acceptances_to(&mut self, gateway: usize, view: &mut View) {
+        for notice in &self.acceptances {
+            view.note_acceptance(&AcceptedLoss {
+                lab: notice.lab,
+                earlier_eras: notice.earlier_eras.iter().map(|it| EraId(it.number())).collect(),
+                lost_deposits: notice.lost_deposits(),
+                lost_removals: notice.lost_removals(),
+                history: notice.history,
+                retired: notice.retired.clone(),
+                skipped: notice.skipped,
+            });
+            self.all.get_mut(gateway).map(|witness| witness.on_acceptance(notice));
+        }
+    }
 }
 
 /// A directory keeps no loss until it has one.
@@ -178,6 +198,8 @@ impl World {
             });
             self.directory.state.apply(Command::RevokeAgain(records)).unwrap();
             self.release_witnesses(lab);
+            let notices = self.directory.state.acceptances_since(Cursor::default());
+            self.witnesses.acceptances.extend(notices);
             if has_lost_deposits && self.random.random() {
                 let node = self.labs[lab][0];
                 self.count("adoptions");

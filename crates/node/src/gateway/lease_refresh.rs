@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use directory::{Notice, NoticeBoard, SeenHistories};
 use net::DualClockInstant;
-use search::{Answer, REFRESH_EVERY};
+use search::{AcceptedLoss, Answer, EraId, REFRESH_EVERY};
 
 use super::Gateway;
 
@@ -23,6 +24,30 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
             follow_up(&gateway, &answer);
             gateway.lease_refreshes.fetch_add(1, Relaxed);
         }
+    }
+}
+
+/// Takes in the losses that were accepted in an era which this gateway has not read.
+pub(super) async fn follow_acceptances(
+    gateway: Arc<Gateway>,
+    notices: Arc<NoticeBoard>,
+    seen: SeenHistories,
+) {
+    let mut count = 0;
+    loop {
+        let posted = notices.next(&mut count).await;
+        let Notice::Acceptance(notice) = &posted.notice else { continue };
+        let loss = AcceptedLoss {
+            lab: notice.lab,
+            earlier_eras: notice.earlier_eras.iter().map(|it| EraId(it.number())).collect(),
+            lost_deposits: notice.lost_deposits(),
+            lost_removals: notice.lost_removals(),
+            history: notice.history,
+            retired: notice.retired.clone(),
+            skipped: notice.skipped,
+        };
+        gateway.directory_cache.write().view.note_acceptance(&loss);
+        seen.on_acceptance(notice, &gateway.revocations).await;
     }
 }
 

@@ -125,16 +125,18 @@ pub async fn run(
         DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
         gateway.numbering.subscribe(),
     ));
+    let seen = SeenHistories::start(
+        &node.data_dir,
+        DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
+        &revocations,
+    );
+    tokio::spawn(lease_refresh::follow_acceptances(gateway.clone(), notices.clone(), seen.clone()));
     tokio::spawn(directory_cache::follow(
         gateway.clone(),
         endpoint.clone(),
         tree.replicas.clone(),
         revocations.clone(),
-        SeenHistories::start(
-            &node.data_dir,
-            DirectoryClient::new(endpoint.clone(), tree.replicas.clone()),
-            &revocations,
-        ),
+        seen,
     ));
     tokio::spawn(freshness::look_for_a_majority(gateway.clone()));
     tokio::spawn(freshness::count_ticks(gateway.clone()));

@@ -1,5 +1,6 @@
 //! The root of the tree: a batch is pinned to a view, asked, verified, repaired and answered.
 
+pub(crate) mod accepted_loss;
 pub(crate) mod answer_roster;
 pub(crate) mod coordinator;
 mod findings;

@@ -10,8 +10,8 @@ use crate::bin_index::BinIndex;
 use crate::overload::cost::relative_cost;
 use crate::overload::priority::LEAST_LAB_SHARE;
 use crate::{
-    BatchParams, CatchUpHint, EraId, IsNameless, MAX_LABS, PackedBatch, Pin, Reason, Retirements,
-    Selection, Target,
+    AcceptedLoss, BatchParams, CatchUpHint, EraId, IsNameless, MAX_LABS, PackedBatch, Pin, Reason,
+    Retirements, Selection, Target,
 };
 
 /// A gateway keeps at most so many of a lab's retirements that it has only the lab's word for.
@@ -258,6 +258,21 @@ impl View {
     /// What the lab has vouched for may have the numbers of another era.
     pub fn doubt_word_of(&mut self, lab: LabId) {
         self.entries_to_correct(lab).for_each(|member| member.is_confirmed = false);
+    }
+
+    /// The lab is then in doubt, so it is asked for every batch, and must vouch.
+    pub fn note_acceptance(&mut self, loss: &AcceptedLoss) {
+        if !loss.earlier_eras.contains(&self.era) {
+            return;
+        }
+        let mut latest = self.leased.as_ref().unwrap_or(&self.roster).iter();
+        let seen = latest.find(|one| one.id == loss.lab);
+        if let Some(left) = seen.and_then(|seen| loss.leaves_of(seen)) {
+            for roster in [&mut self.roster].into_iter().chain(&mut self.leased) {
+                let own = Arc::make_mut(roster).iter_mut().filter(|one| one.id == loss.lab);
+                own.for_each(|member| *member = left.clone());
+            }
+        }
     }
 
     /// The directory has spoken again.
