@@ -879,3 +879,4 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | `plant-bugs`: a peer that has just started and stands in for the third node | The same mistake must now fail a scene, and no longer a random schedule, since 300,000 of those had missed it | AWAITS A READER |
 | Two helpers in `two_histories.rs` | They wait for the same record, also if a deposit comes before it | AWAITS A READER |
 | The simulation's model of `CheckIndex` | Seed 32,057,568 of the plan with several readings failed, since the model lacked G18's fix: the real driver also compares each layer's own digest of its entries (`has_indexed_other_reading`). The model now does so too, but only in a lab that has lost a disk. The checker is unchanged | AWAITS A READER |
+| `chaos`, where its operator revives a file after a loss so as to withdraw it again | It named the new deposit by the hash of the file, and rightly got 412, since a revived file has a later digest. The lab then counted as never recovered (seed 81001). It now uses the digest on that receipt, for that file and number alone | AWAITS A READER |

@@ -77,6 +77,8 @@ pub async fn deposit_new(stage: &Stage, lab: &Lab, first_node: usize, spectra: u
     file
 }
 
+const REVIVE: &str = "&revive=0";
+
 pub fn file_name(file: usize) -> String {
     format!("file-{file}.mgf")
 }
@@ -99,6 +101,9 @@ async fn send_with(
     let text = match stage.curator(lab).deposit(node, &(name.clone() + parameters), body).await {
         Ok(receipt) if receipt.lab == lab.listed.name && receipt.spectra == spectra => {
             stage.history().files[file].receipts.push((stage.now(), receipt.deposit));
+            if parameters == REVIVE {
+                stage.history().revived.insert((file, receipt.deposit), receipt.digest);
+            }
             return Ok(());
         }
         Ok(receipt) => format!("{receipt:?}"),
@@ -118,17 +123,23 @@ async fn send_with(
 pub async fn deposit_again(stage: &Stage, lab: &Lab, file: usize) -> Result<(), String> {
     let Err(refusal) = send(stage, lab, 0, file).await else { return Ok(()) };
     if stage.history().is_withdrawn(file) && refusal.contains("(revive=0)") {
-        return send_with(stage, lab, 0, file, "&revive=0").await;
+        return send_with(stage, lab, 0, file, REVIVE).await;
     }
-    let digest = digest(stage, file).await;
     let records = stage.curator(lab).list(0).await.into_iter().flat_map(|list| list.deposits);
-    let mut withdrawn = records.filter(|record| record.withdrawn);
-    let record = withdrawn.find(|record| record.digest == digest).ok_or(refusal)?;
-    stage.history().files[file].receipts.push((stage.now(), record.deposit));
-    Ok(())
+    for record in records.filter(|record| record.withdrawn) {
+        if record.digest == digest(stage, file, record.deposit).await {
+            stage.history().files[file].receipts.push((stage.now(), record.deposit));
+            return Ok(());
+        }
+    }
+    Err(refusal)
 }
 
-async fn digest(stage: &Stage, file: usize) -> String {
+/// What the file goes by as the deposit of this number.
+pub async fn digest(stage: &Stage, file: usize, number: u32) -> String {
+    if let Some(later) = stage.history().revived.get(&(file, number)) {
+        return later.clone();
+    }
     blake3::hash(&contents(stage, file).await).to_string()
 }
 
@@ -158,7 +169,7 @@ async fn recognise(stage: &Stage, lab: &Lab, lost: &DepositRecord) -> Option<usi
         return own.into_iter().find(|&file| file_name(file) == lost.name);
     }
     for file in own.into_iter().rev() {
-        if digest(stage, file).await == lost.digest {
+        if digest(stage, file, lost.deposit).await == lost.digest {
             return Some(file);
         }
     }

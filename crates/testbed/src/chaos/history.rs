@@ -17,6 +17,8 @@ pub struct History {
     pub searches: Vec<(String, SentSearch)>,
     /// A file's place here is its name.
     pub files: Vec<SentDeposit>,
+    /// By file and number. A file that was revived goes by the digest on that receipt, and not by its own.
+    pub revived: HashMap<(usize, u32), String>,
     pub first_attempts: Vec<Attempt>,
     pub withdrawals: Vec<Withdrawal>,
     pub access: Vec<AccessRecord>,

@@ -9,11 +9,10 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::curators::file_name;
+use super::curators::{digest, file_name};
 use super::disks;
 use super::stage::{Lab, RETRY_PAUSE, Stage};
 use crate::checker::{FRESHNESS, Outcome, Promise, SentSearch, Violation};
-use crate::load::file_of;
 use crate::oracle::Deposit;
 
 #[derive(Clone)]
@@ -97,8 +96,7 @@ async fn send_unless_in_doubt(
 async fn send(stage: &Stage, lab: &Lab, node: usize, place: usize) -> Result<(), String> {
     let file = stage.history().withdrawals[place].file;
     let number = stage.history().number_of(file).ok_or("the deposit has no number")?;
-    let content = stage.history().files[file].content.clone();
-    let digest = blake3::hash(&file_of(content).await).to_hex();
+    let digest = digest(stage, file, number).await;
     if let Err(refusal) = stage.curator(lab).withdraw(node, number, &digest).await {
         if !refusal.is_transient() {
             let node = &lab.nodes[node];

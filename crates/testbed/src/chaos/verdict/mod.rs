@@ -84,6 +84,7 @@ pub fn judge(
     let History {
         searches,
         files,
+        revived: _,
         first_attempts,
         withdrawals,
         access,
