@@ -35,7 +35,6 @@ pub(crate) struct Line {
     recent: RecentPriorities,
     controller: Controller,
     last_shed: Option<Instant>,
-    last_queue: Option<Instant>,
     /// Since when every pong has been prompt.
     empty_since: Option<Instant>,
 }
@@ -59,7 +58,6 @@ impl Default for Line {
             recent,
             controller,
             last_shed,
-            last_queue: None,
             empty_since,
         }
     }
@@ -76,9 +74,8 @@ impl Line {
         !self.controller.is_open()
     }
 
-    /// When it last had a queue, as of the latest steering.
-    pub fn last_queue(&self) -> Option<Instant> {
-        self.last_queue
+    pub fn has_queue(&self, now: Instant) -> bool {
+        self.queue(now) > USUAL_BUDGET.mul_f64(AIM)
     }
 
     pub fn note_ping(&mut self, now: Instant) {
@@ -119,9 +116,6 @@ impl Line {
 
     /// So much of the queue is `shared` with most other lines, and not this one's own.
     pub fn steer(&mut self, shared: Duration, now: Instant) {
-        if self.queue(now) > USUAL_BUDGET.mul_f64(AIM) {
-            self.last_queue = Some(now);
-        }
         self.last_shed.take_if(|then| now - *then > THIN_FOR);
         let delay = self.queue(now).saturating_sub(shared).div_duration_f64(self.bearable);
         self.controller.steer(delay, AIM, self.recent.lowest(), now);

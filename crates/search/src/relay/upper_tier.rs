@@ -12,10 +12,6 @@ use crate::overload::lag::{AggregatorLoad, TOLERATED_LAG};
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
 
-/// A thin line has no queue while it gets no work. So of two avoided aggregators, the one whose last
-/// queue is later by so much is taken to be slow still.
-const LATER_BY: Duration = ms(500);
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum UpperTier {
     Regional,
@@ -186,13 +182,7 @@ impl Tier for UpperTier {
             // A congested one still gets what its twin has no room for.
             let is_lagging = child.link.review(usual, now) || child.link.line.is_congested();
             child.is_avoided = is_lagging || child.has_slow_links;
-        }
-        let avoided = children.by_id.values().filter(|child| child.is_avoided);
-        let calmest = avoided.map(|child| child.link.line.last_queue()).min().flatten();
-        for child in children.by_id.values_mut() {
-            let is_later = |then| then == now || calmest.is_none_or(|it| then > it + LATER_BY);
-            child.is_still_late =
-                child.is_avoided && child.link.line.last_queue().is_some_and(is_later);
+            child.is_still_late = child.is_avoided && child.link.line.has_queue(now);
         }
         if children.are_all_avoided() {
             for child in children.by_id.values_mut() {

@@ -93,32 +93,3 @@ fn the_thinnest_lines_carry_most_of_what_they_can() {
     let theirs = federation.observe(RATE, 5, 30).covering(|lab| usize::from(lab) % 8 == REGION);
     assert!(theirs >= 0.75 * share, "the region is covered in {theirs:.3}");
 }
-
-/// Both are avoided then, but only one has recovered.
-#[test]
-fn a_thin_line_gets_no_work_that_a_twin_can_carry_which_was_slow_before() {
-    let tiers: [fn(&Federation) -> &[NodeId]; 2] = [|it| &it.regionals, |it| &it.leaves];
-    let mut shares = Vec::new();
-    for (tier, was_paused) in tiers.into_iter().flat_map(|tier| [(tier, true), (tier, false)]) {
-        for (first, second) in [(0, 1), (1, 0)] {
-            let mut federation = Federation::new(Shape { labs: 24, ..LARGE_SPREAD }, seed());
-            federation.mesh.loss = 0.0;
-            federation.offer(RATE, ms(2000));
-            let [first, second] = [first, second].map(|it| tier(&federation)[2 * REGION + it]);
-            match was_paused {
-                true => federation.stop(&[first], ms(2000)),
-                false => narrow(&mut federation, &[first], 0.1),
-            }
-            federation.offer(RATE, ms(2000));
-            federation.mesh.nodes[first].line_per_spectrum = Duration::ZERO;
-            federation.offer(RATE, ms(500));
-            narrow(&mut federation, &[second], 0.1);
-            let by_second = [(); 6].map(|()| federation.offer(RATE, ms(1000)));
-            federation.offer(RATE, ms(1500));
-            let good = by_second.map(|it| (federation.record(it, RATE).good() * 100.0) as u32);
-            println!("paused {was_paused}: {good:?}");
-            shares.push(good);
-        }
-    }
-    assert!(shares.iter().all(|good| good[1..].iter().all(|&it| it >= 99)), "{shares:?}");
-}
