@@ -56,7 +56,8 @@ With the global network we ran 200 labs of 20,000 at the same load, with 1% stal
 | **Rule 3** | **385, 388, 389** | 3.2, 3.1, 2.8 | 6,100 |
 | A quarter of the rate counts, and 10 ms less of the wait, which leaves hardly any tick | 378, 381, 378 | 3.5, 3.5, 3.4 | 7,800 |
 
-**Here rule 3 gains 26 ms by itself,** and nearly all batches were hurried. The wait is under the goal of 410 ms, but these labs are a fifth of the size for which that was set.
+**Here rule 3 gains 26 ms by itself,** and nearly all batches were hurried. A few minutes later 0.4.0 took 521, 522 and 523 ms there, on 2.6, 2.5 and 2.8 cores.
+That makes 0.74, where the goal is 0.75. But the two releases did not take turns, and these labs are a fifth of the size for which the goal was set.
 
 Shorter ticks would gain 8 ms more, for a seventh more CPU, so we kept rule 3. Two designs of them were built.
 One let a leaf with few labs begin its ticks at a higher rate, and failed three of the first 33 overload simulations. The other began them at two requests a tick and a wait of 12 ms, and passed all 80.
@@ -83,3 +84,5 @@ That leaf had long dropped its cut, and put 1.5 s on the link with its first fra
 - **A leaf that stands by may keep an old pace for long.** A lab that has recovered meanwhile can miss part of that leaf's first frames, until its first replies are back.
 
 All 80 overload simulations pass on their seed. Only this one ran on other seeds. `single_spectra_are_served_beside_a_hundred_runs_that_each_send_little` had passed three of six other seeds, with the pings and without.
+
+On real processes we ran twelve probes of slow labs, stalls and thin links. Ten passed, and that of the open F1334 failed as expected. The mesh of `long_reply_passes_for_a_stall` did not start, for a reason that we did not find, and the probe passed when it was run alone.
