@@ -38,6 +38,7 @@ class Replicates:
             is_chimeric = rng.random((count, 1)) < 0.5
             other = np.where(is_chimeric, ions[precursor, skewed(rng, PEPTIDES, 1, count)], rng.integers(150_0000, 1500_0000, (count, IONS)))
             mz = np.where(is_own, mz, other)
+            height = np.where(rng.random((count, 1)) < 0.4, 1e6 * rng.random((count, IONS)) ** 40, height)  # A core's rounding suits these least.
         height = height * rng.lognormal(0, rng.choice([0.1, 0.4, 0.4, 1.2], (count, 1)), (count, IONS))
         strongest = np.argsort(-height, axis=1)[:, :PEAKS]
         mz, height = np.take_along_axis(mz, strongest, 1), np.take_along_axis(height, strongest, 1)

@@ -4,10 +4,12 @@ import shutil
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from itertools import islice
 from urllib.parse import quote, urlsplit
 
 from ..harness.member import DIRECTORY, SEARCH, Link, credentials, deposit_page
 from . import member
+from ..harness.ports import low_ports
 from .episodes import Episodes
 from .faults import CLOCKS, PLAIN
 from .history import LIGHT
@@ -224,9 +226,9 @@ class Scenes(Episodes):
     def second_process(self):
         """A lab's configuration is copied, given other ports, and started beside its node."""
         name = self.rng.choice(self.mesh.named("lab"))
-        config, port = self.mesh.config(name), self.mesh.port + 490
+        config, (port, peer_port) = self.mesh.config(name), islice(low_ports(), 2)  # At a port that was free long ago, another mesh may answer.
         text = config.read_text().replace(f'"{urlsplit(self.mesh.layout["urls"][name]).netloc}"', f'"127.0.0.1:{port}"')
-        config.with_name("second.toml").write_text(re.sub(r'(?m)^peer_listen = .*', f'peer_listen = "127.0.0.1:{port + 1}"', text))
+        config.with_name("second.toml").write_text(re.sub(r'(?m)^peer_listen = .*', f'peer_listen = "127.0.0.1:{peer_port}"', text))
         with self.holding([name]), self.fault("second_process", [name]):
             self.mesh.start(second := name + "-second", [*self.mesh.nodes[name]["argv"][:-1], config.with_name("second.toml")])
             serves = self.wait(4, lambda: call(f"http://127.0.0.1:{port}", "GET", "/healthz", timeout=1)["status"] == 200)
