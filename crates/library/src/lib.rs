@@ -40,5 +40,5 @@ pub fn short_from_hex(digits: &str) -> Option<spectra::ShortDigest> {
 }
 
 pub fn hex(digest: &[u8]) -> String {
-    digest.iter().map(|byte| format!("{byte:02x}")).collect()
+    data_encoding::HEXLOWER.encode(digest)
 }

@@ -54,7 +54,7 @@ impl Eraser {
     }
 
     /// No search counts the `expired` deposits any more.
-    pub fn step(&mut self, expired: &[u32], inventory: &mut Inventory, turn: &mut Turn) {
+    pub fn step(&mut self, expired: &BTreeSet<u32>, inventory: &mut Inventory, turn: &mut Turn) {
         self.awaits_ledger = false;
         if !self.erasing.is_empty()
             || inventory.unerased(self.store).is_empty()
@@ -62,7 +62,7 @@ impl Eraser {
         {
             return;
         }
-        let (ledger, expired) = (inventory.ledger(), BTreeSet::from_iter(expired));
+        let ledger = inventory.ledger();
         let is_due = |digest: &&Digest| {
             assert!(ledger.is_withdrawn(digest), "only what the lab has withdrawn is erased");
             ledger.has_left() || ledger.number_of(digest).is_none_or(|one| expired.contains(&one))

@@ -1,6 +1,6 @@
 //! For how long a retired deposit can still be searched.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,8 @@ pub struct GracePeriods {
     retired: Arc<[u32]>,
     /// The first so many of the retired are searched no more.
     expired: usize,
+    /// The same, since every event looks some up.
+    expired_set: BTreeSet<u32>,
     /// When `expired` rises, and to what.
     ends: VecDeque<(Instant, usize)>,
 }
@@ -22,6 +24,10 @@ pub struct GracePeriods {
 impl GracePeriods {
     pub fn expired(&self) -> &[u32] {
         &self.retired[..self.expired]
+    }
+
+    pub fn expired_set(&self) -> &BTreeSet<u32> {
+        &self.expired_set
     }
 
     /// A node that answers no search yet has no gateway to wait for.
@@ -32,10 +38,12 @@ impl GracePeriods {
             } else {
                 self.ends.clear();
                 self.expired = retired.len();
+                self.expired_set = retired.iter().copied().collect();
             }
             self.retired = retired.clone();
         }
         while let Some((_, count)) = self.ends.pop_front_if(|(end, _)| turn.has_reached(*end)) {
+            self.expired_set.extend(&self.retired[self.expired..count]);
             self.expired = count;
         }
     }
@@ -57,6 +65,7 @@ mod tests {
                 true,
                 &mut Turn::at(DualClockInstant { monotonic, ..start }),
             );
+            assert_eq!(*periods.expired_set(), periods.expired().iter().copied().collect());
             periods.expired().len()
         };
         assert_eq!([expired_at(0, &[7]), expired_at(1, &[7, 2])], [0, 0]);

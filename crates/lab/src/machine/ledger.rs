@@ -5,7 +5,7 @@
 //! lists of records are the same history only if their running hashes agree, and
 //! [their readings](super::checked_readings) too.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use directory::{Era, RecordedDeposit, SealedName, VOLUME, extend_running_hash};
@@ -51,6 +51,9 @@ pub struct Ledger {
     /// By digest, so that a withdrawal holds whatever number the file has or gets. It only grows.
     withdrawn: BTreeSet<Digest>,
     marks: Marks,
+    /// Packing takes a hash, and peers exchange all marks whenever they differ in one.
+    packed_marks: BTreeMap<Mark, Digest>,
+    marks_as_bars: HashSet<Digest>,
     /// The exclusive or of the [bars](Self::bars), by which two nodes see that they have the same.
     withdrawn_sum: Digest,
     /// The file gets marks as such, and not packed.
@@ -324,9 +327,12 @@ impl Ledger {
     fn insert(&mut self, mark: Mark) -> bool {
         let is_new = self.marks.insert(mark);
         if is_new {
-            self.add_to_sum(mark.packed());
+            let bar = mark.packed();
+            self.add_to_sum(bar);
+            self.packed_marks.insert(mark, bar);
+            self.marks_as_bars.insert(bar);
             self.unsaved.push(Fact::Marked(mark));
-            self.unsaved_bars.insert(mark.packed());
+            self.unsaved_bars.insert(bar);
         }
         is_new
     }
@@ -341,7 +347,11 @@ impl Ledger {
 
     /// The withdrawn digests and the packed marks, as peers and the directory get them.
     pub fn bars(&self) -> impl Iterator<Item = Digest> {
-        self.marks.all().map(Mark::packed).chain(self.withdrawn.iter().copied())
+        self.packed_marks.values().chain(&self.withdrawn).copied()
+    }
+
+    pub fn has_packed_mark(&self, bar: &Digest) -> bool {
+        self.marks_as_bars.contains(bar)
     }
 
     pub fn bar_count(&self) -> usize {
@@ -384,7 +394,7 @@ impl Ledger {
     }
 
     /// No search counts the `expired` deposits any more.
-    pub fn erase_contexts(&mut self, expired: &[u32]) {
+    pub fn erase_contexts(&mut self, expired: &BTreeSet<u32>) {
         self.contexts.erase(expired, |digest| self.numbers.get(digest).copied());
     }
 

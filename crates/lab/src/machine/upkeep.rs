@@ -134,11 +134,11 @@ impl Upkeep {
             self.has_ledger = saver.outcome(saved) == Some(true);
         }
         self.grace.step(inventory.ledger().retired(), self.has_started, turn);
-        inventory.ledger_mut().erase_contexts(self.grace.expired());
+        inventory.ledger_mut().erase_contexts(self.grace.expired_set());
         self.spare_index_until.take_if(|until| turn.has_reached(*until));
         let stores = if self.spare_index_until.is_some() { 1 } else { 2 };
         for eraser in &mut self.erasers[..stores] {
-            eraser.step(self.grace.expired(), inventory, turn);
+            eraser.step(self.grace.expired_set(), inventory, turn);
         }
         let is_small = inventory.index().spectra <= SMALL_INDEX;
         let [log, index] = &self.erasers;
@@ -182,7 +182,7 @@ impl Upkeep {
             self.has_caught_up = true;
             if self.spare_index_until.take().is_some() {
                 self.erasers[LogOrIndex::Index as usize].step(
-                    self.grace.expired(),
+                    self.grace.expired_set(),
                     inventory,
                     turn,
                 );

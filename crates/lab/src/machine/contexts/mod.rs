@@ -173,11 +173,11 @@ impl Contexts {
     }
 
     /// Lets go of what no search can ask for: no batch counts the `expired` deposits any more.
-    pub(super) fn erase(&mut self, expired: &[u32], number_of: impl Fn(&Digest) -> Option<u32>) {
-        if self.withdrawn.is_empty() && self.lacking.is_empty() {
-            return;
-        }
-        let expired = BTreeSet::from_iter(expired);
+    pub(super) fn erase(
+        &mut self,
+        expired: &BTreeSet<u32>,
+        number_of: impl Fn(&Digest) -> Option<u32>,
+    ) {
         let is_gone = |digest: &Digest| number_of(digest).is_none_or(|it| expired.contains(&it));
         self.lacking.retain(|digest, _| !is_gone(digest));
         for digest in self.withdrawn.extract_if(.., is_gone) {
