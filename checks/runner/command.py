@@ -75,10 +75,10 @@ def probe_jobs(chosen: list[tuple[Probe, bool]], is_each_alone: bool) -> Iterato
             yield control_of(job) if is_control else job
 
 
-def check_job(name: str, flags: list[str]) -> Job:
+def check_job(name: str, flags: list[str], sets: int = 2) -> Job:
     shutil.rmtree(record := LOGS / name, ignore_errors=True)
     command = [sys.executable, "-B", "-m", "checks.promises", *flags, "--keep-failure-in", str(record)]
-    return Job(name, "check", command, usual_seconds=400, places=2 * PLACES_PER_SET, time_limit_s=CHECK_LIMIT_S, kind=Kind.TEST)
+    return Job(name, "check", command, usual_seconds=400, places=sets * PLACES_PER_SET, time_limit_s=CHECK_LIMIT_S, kind=Kind.TEST)
 
 
 def check_jobs(extent: str | None) -> Iterator[Job]:
@@ -87,8 +87,10 @@ def check_jobs(extent: str | None) -> Iterator[Job]:
     elif extent == "whole":
         for part, flags in CHECK_PARTS.items():
             seed = random.randrange(10_000, 1_000_000)
-            yield check_job(f"check-part-{part}-seed-{seed}", ["--part", str(part), "--seed", str(seed), *flags])
+            # On four cores, the fixed load of the curators alone fills the mesh.
+            yield check_job(f"check-part-{part}-seed-{seed}", ["--part", str(part), "--seed", str(seed), "--mesh-cores", "8", *flags], sets=3)
         release = str(earlier.binaries({LAST_RELEASE}, TARGET / "earlier").get(LAST_RELEASE, LAST_RELEASE))
+        yield check_job("check-replicates", ["--short", "--replicates", "--seed", str(random.randrange(10_000, 1_000_000)), "--rate", "60"])
         yield check_job("check-upgrade", ["--upgrade-from", release])
         yield check_job("check-upgrade-records", ["--upgrade-from", release, "--records"])
         yield check_job("check-upgrade-mishaps", ["--upgrade-from", release, "--mishaps", "--rate", "30"])
