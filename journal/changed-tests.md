@@ -860,8 +860,8 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It imitated a snapshot, left the settlements out, and so failed on a new seed. It now writes and reads a real one | Stricter, by a second reader. It also tests the real encoder |
 | `departed_lab_gives_a_receipt` | It waits for the keepers' seats before its backup. It failed once in a crowded run, and in none of 96 repeats. We infer, and did not see, that its backup came before the first panel | Narrower by one case, which `removals.md` excludes, and otherwise the same. **The cause is unproved.** The second reader sees one more way to such a backup, which the wait does not close: the probe copies the running replica 0, which may be a follower that lags |
 | The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | The same assertions, on fewer cases over time. New cases now depend on the weekly run |
-| `snapshot_stalls_directory_with_one_down` | Each deposit has a spectrum of its own. They had all been one scan, which the lab refuses after its withdrawal | AWAITS A READER |
-| `old_mesh_is_upgraded` | It passes over three new fields, if they have the values that old data must get | AWAITS A READER |
+| `snapshot_stalls_directory_with_one_down` | Each deposit has a spectrum of its own. They had all been one scan, which the lab refuses after its withdrawal | The same assertions and load, by a second reader |
+| `old_mesh_is_upgraded` | It passes over three new fields, if they have the values that old data must get | As strict, by a second reader. Any other value of those fields still fails |
 | The runner's tests of the known issues | They follow the generated page | Stricter, by a second reader. Every earlier disagreement is still tried, and two more |
 | `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | The same assertions, by a second reader |
 | The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | Narrower, and right, by a second reader: only a leader of 0.2.0 wrote such tails, and no later lab works beside one |
@@ -869,14 +869,9 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | Two helpers in `two_histories.rs` | They wait for the same record, also if a deposit comes before it | As strict, by a second reader |
 | The upgrade with mishaps, from the real 0.4.0 | A machine of a wholly upgraded lab comes back with 0.4.0 after level 17, and had to refill. It cannot, since the log has format 4 by then, and the guide says that it cannot go back. It must now name the step, serve for 20 s under all rules, and refill once it is upgraded. With the made-up level nothing changes | AWAITS A READER |
 | The promise check's scorer | It finds the pairs of peaks by bisection, which is five times as quick for spectra of 50 peaks | The same hits as a second scorer, which was written from the contract and passes its worked cases, for 560 queries with seven sets of options |
-| `limit_is_lowered` in `full_lab_says_so_and_recovers` | It required a node with too little memory to be missing from answers. It must now be covered, [from the disk](outgrown-index.md), under the same limit and with the same check of its peak | AWAITS A READER |
-| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It imitated a snapshot, left the settlements out, and so failed on a new seed. It now writes and reads a real one | AWAITS A READER |
-| `departed_lab_gives_a_receipt` | It waits for the keepers' seats before its backup. It failed once in a crowded run, and in none of 96 repeats. We infer, and did not see, that its backup came before the first panel | AWAITS A READER |
-| The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | AWAITS A READER |
-| `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | AWAITS A READER |
-| The runner's tests of the known issues | They follow the generated page | AWAITS A READER |
-| The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | AWAITS A READER |
-| `plant-bugs`: a peer that has just started and stands in for the third node | The same mistake must now fail a scene, and no longer a random schedule, since 300,000 of those had missed it | AWAITS A READER |
-| Two helpers in `two_histories.rs` | They wait for the same record, also if a deposit comes before it | AWAITS A READER |
-| The simulation's model of `CheckIndex` | Seed 32,057,568 of the plan with several readings failed, since the model lacked G18's fix: the real driver also compares each layer's own digest of its entries (`has_indexed_other_reading`). The model now does so too, but only in a lab that has lost a disk. The checker is unchanged | AWAITS A READER |
+| `limit_is_lowered` in `full_lab_says_so_and_recovers` | It required a node with too little memory to be missing from answers. It must now be covered, [from the disk](outgrown-index.md), under the same limit and with the same check of its peak | Stricter, by a second reader. The hits are compared in `outgrown_lab_goes_on_searching` |
+| The simulation's model of `CheckIndex` | Seed 32,057,568 of the plan with several readings failed, since the model lacked G18's fix: the real driver also compares each layer's own digest of its entries (`has_indexed_other_reading`). The model now does so too, but only in a lab that has lost a disk. The checker is unchanged | Sound, by a second reader. The model does no more than the driver. It no longer stands for a layer of 0.3.0 in such a lab |
 | `chaos`, where its operator revives a file after a loss so as to withdraw it again | It named the new deposit by the hash of the file, and rightly got 412, since a revived file has a later digest. The lab then counted as never recovered (seed 81001). It now uses the digest on that receipt, for that file and number alone | AWAITS A READER |
+| The promise check's `second_process` | Its ports are chosen when it starts. Another mesh on the machine had taken the fixed one, and its 200 read as two nodes on one folder | AWAITS A READER |
+| The parts of the promise check, in `.ci/rest` | Their nodes get eight cores and not four, which the curators' fixed load had filled. The check had always asked for ten cores in all, and got eight. Its loads are shares of the limit that it measures | AWAITS A READER |
+| The tests of ticks and of shedding | They first put the ticks under load, and give each offer its size | The same assertions, by a second reader |
