@@ -198,4 +198,4 @@ In the order in which we would take them on.
 
 The breaches of promises that are still open are in [bugs/](bugs).
 
-[The closing checks of 0.4.0](closing-checks-0.4.md) has the last runs.
+[The closing checks of 0.5.0](closing-checks-0.5.md) has the last runs, and [those of 0.4.0](closing-checks-0.4.md) the ones before.
