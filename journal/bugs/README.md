@@ -34,7 +34,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
 | P30 | [The registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | K54 | [Some sound tables and batches are refused](K54-some-sound-tables-are-refused.md) |
-| W412 | [Under a flood of costly sightings, hardly any is finished](W412-flood-of-sightings-finishes-none.md) |
 
 ## Inherent limits
 
@@ -922,3 +921,4 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F1333 | [A lab of three whose peers got no CPU was `unproven`](F1333-starved-peers-leave-a-lab-unproven.md) |
 | F1430 | [The simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |
 | W411 | [`--replace` dropped labels in silence, and two messages misled](W411-three-messages-mislead.md) |
+| W412 | [Under a flood of costly sightings, hardly any was finished](W412-flood-of-sightings-finishes-none.md) |

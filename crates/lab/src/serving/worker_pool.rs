@@ -27,8 +27,8 @@ const IDLE_THREAD: Duration = Duration::from_secs(10);
 pub enum SearchCost {
     /// The oldest job goes first, unless it [gives way](Turns).
     Ordinary,
-    /// Researchers take turns, and so do each one's jobs, a part at a time. One part can take many
-    /// seconds, so there is one thread more than a single researcher may have.
+    /// Researchers take turns, and so do each one's jobs, a part at a time, but for sightings.
+    /// One part can take many seconds, so there is one thread more than a single researcher may have.
     Costly,
 }
 
@@ -246,8 +246,9 @@ impl WorkerPool {
         job.next = part.end;
         match self.cost {
             _ if part.end == search_job.entry_count() => {}
-            SearchCost::Ordinary => queue.jobs.insert(place, job),
-            SearchCost::Costly => queue.jobs.push_back(job),
+            // Many sightings of one size that took turns would all end late.
+            SearchCost::Costly if !search_job.is_of_sightings() => queue.jobs.push_back(job),
+            _ => queue.jobs.insert(place, job),
         }
         if self.cost == SearchCost::Costly {
             queue.running.push(search_job.clone());

@@ -15,8 +15,9 @@ use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{BatchSize, Deadline, USUAL_HIT_BYTES, refuse_after};
 use super::freshness::Pinner;
-use super::resource_shares::out_of_memory;
+use super::resource_shares::{no_room_for_sightings, out_of_memory};
 use super::retired::RetiredLists;
+use super::sightings_share::Course;
 use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
@@ -102,6 +103,10 @@ pub(super) async fn search(
     batch.is_nameless = is_named_only.then_some(is_nameless);
     let bytes = usual_answer_bytes(&batch, &ids) + selection_bytes;
     caller.memory.resize(bytes).map_err(out_of_memory)?;
+    let (sightings, admitted_at) = (&gateway.shares.sightings, Instant::now());
+    let admit = || sightings.admit(&caller.researcher, &caller.taken_back, admitted_at);
+    let is_of_sightings = matches!(batch.params.work, Work::Sightings(_));
+    let weight = is_of_sightings.then(admit).transpose().map_err(no_room_for_sightings)?;
     let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
     let room = batch.params.is_costly().then(admit).transpose()?;
     let asked = batch.targets.len();
@@ -119,6 +124,16 @@ pub(super) async fn search(
     };
     let (answer, is_fresh) = pinner.follow(id, &caller.researcher, footing, search).await?;
     let (answer, is_stale) = (answer?, !is_fresh);
+    if let Some(claim) = weight {
+        let is_late = |why: &&Reason| matches!(why, Reason::Deadline | Reason::Overloaded);
+        let course = Course {
+            labs_asked: asked,
+            labs_late: answer.missing.values().filter(is_late).count(),
+            took: admitted_at.elapsed(),
+            allowed: cut_off.saturating_duration_since(admitted_at),
+        };
+        sightings.note(&caller.researcher, &claim, course, Instant::now());
+    }
     caller.facts = Some(AnswerFacts::of(&answer, is_stale, caller.arrival));
     let has_no_path = |why: &&Reason| matches!(why, Reason::Unreachable | Reason::PathStalled);
     caller.is_cut_off = answer.missing.values().filter(has_no_path).count() >= asked.max(1);

@@ -30,6 +30,7 @@ mod roll_call;
 mod search_endpoint;
 mod selection;
 mod sightings_endpoint;
+mod sightings_share;
 mod top_hit_counts;
 mod turns;
 mod waiters;

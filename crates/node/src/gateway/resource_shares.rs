@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::fair_share::{Claim, FairShare, Shortage};
 use super::pacing::Pacing;
+use super::sightings_share::SightingsShare;
 use super::turns::Turns;
 
 /// For bodies, for the hits of batches under way, and for answers that have not been read.
@@ -26,6 +27,7 @@ pub struct ResourceShares {
     pub memory: FairShare,
     pub(super) pacing: Pacing,
     costly: FairShare,
+    pub(super) sightings: SightingsShare,
     pub(super) turns: Turns,
 }
 
@@ -36,6 +38,7 @@ impl ResourceShares {
             memory: FairShare::new(MEMORY_BYTES, MEMORY_BYTES_FOR_ONE),
             pacing: Pacing::default(),
             costly: FairShare::new(parts(COSTLY_BATCHES), parts(COSTLY_BATCHES_FOR_ONE)),
+            sightings: SightingsShare::new(),
             turns: Turns::new(threads),
         }
     }
@@ -92,6 +95,19 @@ pub fn out_of_memory(shortage: Shortage) -> Problem {
         ),
         Shortage::Shared => Problem::unavailable("too many requests are under way; try again")
             .because(Refusal::GatewayFull),
+    }
+}
+
+pub fn no_room_for_sightings(shortage: Shortage) -> Problem {
+    match shortage {
+        Shortage::Own => Problem::too_many_requests(
+            "you have as many sightings under way as the labs can finish in time; send fewer \
+             batches at once (--parallel)",
+        ),
+        Shortage::Shared => {
+            Problem::unavailable("this gateway has no room for more sightings; try again")
+                .because(Refusal::GatewayFull)
+        }
     }
 }
 

@@ -100,6 +100,35 @@ fn one_researcher_never_has_all_the_costly_threads() {
 }
 
 #[test]
+fn a_researchers_sightings_are_finished_one_after_another() {
+    let ((context, _replies), (sender, begun)) = (lab(Index::in_memory()), channel());
+    let gate = Arc::new(Mutex::new(()));
+    let (closed, shared) = (gate.lock(), gate.clone());
+    let pool = WorkerPool::new(SearchCost::Costly, 1, move |_, job, _| {
+        drop(shared.lock());
+        let _ = sender.send(job.requests[0].id);
+    });
+    let (mut cancellations, mut expected) = (Cancellations::default(), Vec::new());
+    for id in 0..3 {
+        let work = Work::Sightings(search::SightingOptions { min_matched_peaks: 6 });
+        let params = Arc::new(BatchParams { work, ..(*request(id).params).clone() });
+        let job = SearchJob::new(
+            vec![Request { params, ..request(id) }],
+            context.clone(),
+            &mut cancellations,
+        );
+        expected.extend(vec![id; job.parts_from(0)]);
+        pool.add(job, 0);
+    }
+    drop(closed);
+    assert!(expected.len() > 3);
+    assert_eq!(
+        Vec::from_iter(expected.iter().map(|_| begun.recv_timeout(SOON).unwrap())),
+        expected
+    );
+}
+
+#[test]
 fn a_researcher_who_has_used_much_time_gives_way_and_the_leaf_is_told() {
     let ((mut context, _replies), (tell, told)) = (lab(Index::in_memory()), channel());
     context.notices = Arc::new(move |notices| tell.send(notices.to_vec()).unwrap());
