@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checks.harness.bulk_spectra import write_mgf
 from checks.harness.client import call
-from checks.harness.nodes import config_path, health, metric
+from checks.harness.nodes import config_path, configure, health, metric
 from checks.harness.processes import is_gone, memory_mb
 from checks.harness.scene import end_node, log_of, staged, start
 from checks.harness.users import await_complete
@@ -92,7 +92,8 @@ def grows_onto_the_disk():
         assert metric(node, "index_on_disk_bytes") > 100e6 and peak << 20 < LIMIT_MB * 1e6
 
         end_node(node)
-        config_path(node).write_text(plain.replace("[role.lab]\n", "[role.lab]\nindex_in_memory = true\n"))
+        config_path(node).write_text(plain)
+        configure(node, "index_in_memory", True)
         start(mesh, node)
         assert answers(mesh, queries) == found
 
