@@ -52,7 +52,8 @@ A query reads all its candidates, so its cost grows with the lab: 2,200 candidat
 ## Wrong guesses
 
 - **"The capacity is the right share for an outgrown index too."** A node of 250 MB that grew onto the disk reached 262 MiB, since an upload and a merge both found room at once.
-  An index that cannot all fit now keeps three quarters of the capacity, and a new deposit goes to the disk from there on.
+  With three quarters of it, and new deposits going to the disk from there on, it reached 236 and 240 MiB, which is its whole limit. An index that cannot all fit now keeps half.
+  The table above is from before that change.
 - **"One more setting does no harm."** `up` wrote `grow_onto_disk = false` into every lab's file, which a node of 0.4.0 refuses. It is now left out unless it is set.
 
 ## What is left

@@ -95,7 +95,7 @@ impl Budget {
         let free = self.limits.iter().map(|limit| limit.spare(FREE_AFTER_NEW));
         // If it cannot all fit, merges and uploads must find room at once, and its files a cache.
         let capacity = self.capacity();
-        let share = if self.index.expected > capacity { capacity / 4 * 3 } else { capacity };
+        let share = if self.index.expected > capacity { capacity / 2 } else { capacity };
         Ok(free.fold(share.saturating_sub(self.index.mapped), u64::min))
     }
 
@@ -146,8 +146,8 @@ mod tests {
     fn an_outgrown_index_stays_well_within_the_capacity_and_within_what_is_free() {
         let spare = |used, mapped| budget(1024, used, mapped, 900).spare_when_outgrown().ok();
         assert_eq!(budget(1024, 450, 400, 440).spare_when_outgrown(), Ok(48 * MB));
-        assert_eq!(spare(450, 300), Some(36 * MB));
-        assert_eq!(spare(500, 336), Some(0));
+        assert_eq!(spare(450, 200), Some(24 * MB));
+        assert_eq!(spare(500, 224), Some(0));
         assert_eq!(spare(760, 100), Some(8 * MB));
         assert_eq!((spare(900, 100), spare(1000, 100)), (Some(0), None));
     }
