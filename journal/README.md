@@ -140,6 +140,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [one-client.md](one-client.md) | Keeping one client from stopping the others |
 | [slow-labs.md](slow-labs.md) | Shedding by priority, and when a gateway still refuses |
 | [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
+| [needless-waves.md](needless-waves.md) | What limits 2,000 thin labs; small batches without a wave, and the bold wave, both of which lost |
 | [thin-labs-regression.md](thin-labs-regression.md) | Where 2,000 thin labs lost 15% of their CPU since 0.1 |
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
 | [real-network.md](real-network.md) | Why a mesh on really delayed packets did far worse than on the simulator, and why nodes restart BBR |

@@ -33,3 +33,19 @@ It is meant for real machines, where a leaf has eight labs and every reply cross
 |---|---|
 | The same form from labs | Their replies have few hits, most of which the leaf drops. It would unpack them all first |
 | Sending scores first, and names only for the winners | It needs a second trip, and a tier needs the peptide to merge |
+
+## Their share of the bytes
+
+We counted bytes in a mesh of the full size's proportions, once for each version: 256 labs of 20 million in a slice of 0.0005, eight to a leaf, and ten batches of 200 a second. No batch was hurried, and no checked answer was wrong.
+
+```sh
+spectramesh bench mesh --labs 256 --spectra-per-lab 20000000 --mass-slice 0.0005 --fan-out 8 --seed 7 --batches-per-s 10 \
+    --mean-batch 200 --warm-up 2 --seconds 6 --check 10 --no-stalls --no-deposits --set gateway.guess_thresholds=false --json
+```
+
+| MB a second, down and up | Gateways and regionals | Regionals and leaves | Leaves and labs | Replies' share above the leaves | ... on all links |
+|---|---|---|---|---|---|
+| 0.4.0 | 4.2, 12.3 | 10.0, 18.5 | 80.0, 47.8 | 68% | 45% |
+| 141b03b0, with bars too | 4.4, 3.8 | 10.4, 5.0 | 83.2, 40.9 | **37%** | 34% |
+
+Where labs share a machine with their leaf, only the links above the leaves cross a network. Their bytes have halved, and the goal of a third is missed by four points. The share includes pongs and heartbeats.

@@ -128,7 +128,7 @@ We take the wave for the cause, so beyond 32 labs it now has no more labs than i
 ### The bold home wave
 
 Eight near labs start from nothing, and the rest of the gateway's region from a bold guess. By the model it saves 5% more, for 37 ms. It is 05d3bfe0, and 0c42aebf takes it out.
-Its guesses need one model for all researchers, which breaks K38's promise, and the researchers of the standard workload send too little to have their own. **It was not timed against the plain wave.**
+Its guesses need one model for all researchers, which breaks K38's promise, and the researchers of the standard workload send too little to have their own. [Among thin labs it loses to the plain wave](needless-waves.md#the-bold-home-wave).
 
 ### The peak among 2,000 thin labs
 
