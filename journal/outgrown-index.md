@@ -52,7 +52,8 @@ A query reads all its candidates, so its cost grows with the lab: 2,200 candidat
 ## Wrong guesses
 
 - **"The capacity is the right share for an outgrown index too."** A node of 250 MB that grew onto the disk reached 262 MiB, since an upload and a merge both found room at once.
-  With three quarters of it, and new deposits going to the disk from there on, it reached 236 and 240 MiB, which is its whole limit. An index that cannot all fit now keeps half.
+  With three quarters of it, and new deposits going to the disk from there on, it reached 236 and 240 MiB, which is its whole limit. An index that cannot all fit now keeps half, **which did not lower that peak:** 239 and 240 MiB.
+  So the peak is probably that of an upload beside a merge. These runs used a development build, whose mapped code counts too. With it, the scene `grows_onto_the_disk` fails on its limit of 238 MiB.
   The table above is from before that change.
 - **"One more setting does no harm."** `up` wrote `grow_onto_disk = false` into every lab's file, which a node of 0.4.0 refuses. It is now left out unless it is set.
 
