@@ -867,11 +867,11 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | Narrower, and right, by a second reader: only a leader of 0.2.0 wrote such tails, and no later lab works beside one |
 | `plant-bugs`: a peer that has just started and stands in for the third node | The same mistake must now fail a scene, and no longer a random schedule, since 300,000 of those had missed it | As strict for that mistake, by a second reader. It no longer shows that random schedules reach such states |
 | Two helpers in `two_histories.rs` | They wait for the same record, also if a deposit comes before it | As strict, by a second reader |
-| The upgrade with mishaps, from the real 0.4.0 | A machine of a wholly upgraded lab comes back with 0.4.0 after level 17, and had to refill. It cannot, since the log has format 4 by then, and the guide says that it cannot go back. It must now name the step, serve for 20 s under all rules, and refill once it is upgraded. With the made-up level nothing changes | AWAITS A READER |
+| The upgrade with mishaps, from the real 0.4.0 | A machine of a wholly upgraded lab comes back with 0.4.0 after level 17, and had to refill. It cannot, since the log has format 4 by then, and the guide says that it cannot go back. It must now name the step, serve for 20 s under all rules, and refill once it is upgraded. With the made-up level nothing changes | **Weaker,** and accepted by a second reader. Such a node no longer has to refill under 0.4.0, which the guide never promised. Every rule on answers still applies while it serves |
 | The promise check's scorer | It finds the pairs of peaks by bisection, which is five times as quick for spectra of 50 peaks | The same hits as a second scorer, which was written from the contract and passes its worked cases, for 560 queries with seven sets of options |
 | `limit_is_lowered` in `full_lab_says_so_and_recovers` | It required a node with too little memory to be missing from answers. It must now be covered, [from the disk](outgrown-index.md), under the same limit and with the same check of its peak | Stricter, by a second reader. The hits are compared in `outgrown_lab_goes_on_searching` |
 | The simulation's model of `CheckIndex` | Seed 32,057,568 of the plan with several readings failed, since the model lacked G18's fix: the real driver also compares each layer's own digest of its entries (`has_indexed_other_reading`). The model now does so too, but only in a lab that has lost a disk. The checker is unchanged | Sound, by a second reader. The model does no more than the driver. It no longer stands for a layer of 0.3.0 in such a lab |
 | `chaos`, where its operator revives a file after a loss so as to withdraw it again | It named the new deposit by the hash of the file, and rightly got 412, since a revived file has a later digest. The lab then counted as never recovered (seed 81001). It now uses the digest on that receipt, for that file and number alone | As strict, by a second reader. The withdrawal still names a digest, and must succeed |
-| The promise check's `second_process` | Its ports are chosen when it starts. Another mesh on the machine had taken the fixed one, and its 200 read as two nodes on one folder | AWAITS A READER |
-| The parts of the promise check, in `.ci/rest` | Their nodes get eight cores and not four, which the curators' fixed load had filled. The check had always asked for ten cores in all, and got eight. Its loads are shares of the limit that it measures | AWAITS A READER |
+| The promise check's `second_process` | Its ports are chosen when it starts. Another mesh on the machine had taken the fixed one, and its 200 read as two nodes on one folder | The same assertion, by a second reader |
+| The parts of the promise check, in `.ci/rest` | Their nodes get eight cores and not four, which the curators' fixed load had filled. The check had always asked for ten cores in all, and got eight. Its loads are shares of the limit that it measures | **Easier,** and accepted by a second reader: twelve cores where its manual asks for ten. No limit or rule has changed |
 | The tests of ticks and of shedding | They first put the ticks under load, and give each offer its size | The same assertions, by a second reader |
