@@ -4,11 +4,9 @@
 //! by way of the aggregators, and moves that pin to what the lab has had since. Only what was given up
 //! may be lacking there.
 
-use std::collections::BTreeSet;
-
 use spectra::{History, LabId};
 
-use crate::{EraId, Member};
+use crate::EraId;
 
 /// What a replica has signed of a lab that has no open loss.
 #[derive(Clone, Debug)]
@@ -24,23 +22,4 @@ pub struct AcceptedLoss {
     /// The lab's retirements afterwards, in their order, without the first `skipped`.
     pub retired: Vec<u32>,
     pub skipped: u32,
-}
-
-impl AcceptedLoss {
-    /// The pin from which the lab must vouch now. Nothing if a removal that the gateway has `seen`
-    /// is gone, and was not given up: the directory has yet to hear of that one.
-    pub(super) fn leaves_of(&self, seen: &Member) -> Option<Member> {
-        // The lab's checksum shows whether the skipped ones are the same.
-        let retired = [seen.retired.get(..self.skipped as usize)?, &self.retired].concat();
-        let accounted_for = BTreeSet::from_iter(retired.iter().chain(&self.lost_removals));
-        if !seen.retired.iter().all(|number| accounted_for.contains(number)) {
-            return None;
-        }
-        let (deposits, history) = match seen.history.deposits <= self.lost_deposits {
-            true => (self.history.deposits, self.history),
-            false => (seen.deposits, seen.history),
-        };
-        let retired = retired.into();
-        Some(Member { deposits, history, retired, is_confirmed: false, ..seen.clone() })
-    }
 }

@@ -1,5 +1,6 @@
 //! A gateway's copy of the directory, and the first step of routing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -34,6 +35,23 @@ pub struct Member {
 impl Member {
     pub(super) fn has_other_files_than(&self, other: &Member) -> bool {
         self.history.deposits == other.history.deposits && self.history != other.history
+    }
+
+    /// The pin from which the lab must vouch now. Nothing if a removal that the gateway has seen
+    /// is gone, and was not given up: the directory has yet to hear of that one.
+    fn after(&self, loss: &AcceptedLoss) -> Option<Member> {
+        // The lab's checksum shows whether the skipped ones are the same.
+        let retired = [self.retired.get(..loss.skipped as usize)?, &loss.retired].concat();
+        let accounted_for = BTreeSet::from_iter(retired.iter().chain(&loss.lost_removals));
+        if !self.retired.iter().all(|number| accounted_for.contains(number)) {
+            return None;
+        }
+        let (deposits, history) = match self.history.deposits <= loss.lost_deposits {
+            true => (loss.history.deposits, loss.history),
+            false => (self.deposits, self.history),
+        };
+        let retired = retired.into();
+        Some(Member { deposits, history, retired, is_confirmed: false, ..self.clone() })
     }
 
     fn knows_all_of(&self, other: &Member) -> bool {
@@ -267,7 +285,7 @@ impl View {
         }
         let mut latest = self.leased.as_ref().unwrap_or(&self.roster).iter();
         let seen = latest.find(|one| one.id == loss.lab);
-        if let Some(left) = seen.and_then(|seen| loss.leaves_of(seen)) {
+        if let Some(left) = seen.and_then(|seen| seen.after(loss)) {
             for roster in [&mut self.roster].into_iter().chain(&mut self.leased) {
                 let own = Arc::make_mut(roster).iter_mut().filter(|one| one.id == loss.lab);
                 own.for_each(|member| *member = left.clone());
