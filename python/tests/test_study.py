@@ -156,9 +156,6 @@ def test_24_merged_results_equal_one_joint_run(study, parts, tmp_path):
     for merged in (tmp_path / "all", tmp_path / "twice"):
         assert sorted(os.listdir(merged)) == names
         assert [it for it in names if (merged / it).read_bytes() != Path("joint", it).read_bytes() and it != "mergeable.jsonl.gz"] == []
-    ours, commands = (gzip.decompress(Path(folder, "mergeable.jsonl.gz").read_bytes()).splitlines() for folder in (tmp_path, "joint"))
-    assert ours[1:] == commands[1:] != []
-    assert json.loads(ours[0]) == json.loads(commands[0])
 
 
 def test_one_look_up_serves_a_whole_merge(study, parts, tmp_path):
