@@ -862,6 +862,7 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | The same assertions, on fewer cases over time. New cases now depend on the weekly run |
 | `snapshot_stalls_directory_with_one_down` | Each deposit has a spectrum of its own. They had all been one scan, which the lab refuses after its withdrawal | The same assertions and load, by a second reader |
 | `old_mesh_is_upgraded` | It passes over three new fields, if they have the values that old data must get | As strict, by a second reader. Any other value of those fields still fails |
+| `released_folders_open_whole` | In the folder of the first release, it withdraws by digest. Since W485 a bare number gets 428 there, as that release kept no ledger. All later folders still withdraw by number | AWAITS A READER |
 | The runner's tests of the known issues | They follow the generated page | Stricter, by a second reader. Every earlier disagreement is still tried, and two more |
 | `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | The same assertions, by a second reader |
 | The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | Narrower, and right, by a second reader: only a leader of 0.2.0 wrote such tails, and no later lab works beside one |

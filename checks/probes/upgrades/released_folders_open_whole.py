@@ -176,7 +176,9 @@ def faults_of_later_changes(mesh, token, can_withdraw):
     if can_withdraw:
         admin(mesh, "reinstate-lab", name_of(SUSPENDED))
     yield from faults_after("the end of a suspension")
-    until("an old deposit is withdrawn", lambda: mesh.at_lab(PLAIN, "/v1/deposits/1", method="DELETE")[0] == 200)
+    # The first release kept no ledger, so nothing vouches for its numbers (W485).
+    path = "/v1/deposits/1" if can_withdraw else "/v1/files/" + until("a receipt", lambda: (deposit(mesh, PLAIN, 1)[1] or {}).get("digest"))
+    until("an old deposit is withdrawn", lambda: mesh.at_lab(PLAIN, path, method="DELETE")[0] == 200)
     live.remove((PLAIN, 1))
     yield from faults_after("a withdrawal")
     stop(mesh, *(nodes := [node for node in mesh.nodes("lab") if node["lab"] == name_of(CLOSED)]))
