@@ -27,3 +27,8 @@ Everybody whom the sheet lacks, but for `--keep-group`. The other choice was onl
 
 Of a token's expiries the earliest counts, and a repeated sheet can leave two. Letting the latest count would have changed what stored data means, and replicas and gateways of 0.4.0 would disagree.
 So an extension is a record of its own, of level 17. The latest extension counts, so records merge in any order. The price is that none can be taken back, except by replacing the token.
+
+## A trial by the guide
+
+`invite-labs` was killed five times over 200 labs, and `--sync` four times over 70 people. Repeating them left the right invitations and tokens, and three of those invitations were used to check that. The kills left hidden drafts in `to-send`.
+Empty and wrong sheets changed nothing, except that `b/c` passes for a host. An extension beside a revocation revived nobody in six races, and both outlasted a restore of the directory.

@@ -42,3 +42,7 @@ A second reader within the project held the code against OpenID Connect Core (3.
 That reader asked whether a revocation also ends a researcher who is named like the revoked one's address. It does not, and a test now says so.
 
 By hand, a new registrar also gave logins to a mesh that ran 0.4.0 at level 16. `python/tests/test_login.py` runs `oidc-provider` on loopback, over plain HTTP. No other provider has been tried. It hung once at its start: Node 20 can deadlock when it exports a key that it has just generated, as a loop of that alone showed.
+
+A trial by the guide then used that provider over HTTPS with `provider.ca`, and with `client_secret_post` alone. Of 22 logins of one name, four at a time, the last two were refused, and one token was left working.
+Eight revocations during a login each ended with no working token, though the revocation came first every time. Revocations outlasted a restore, and a name kept its account on empty disks.
+It found [W540](bugs/W540-claim-gives-a-second-name.md). It also found that `--sync` after a restore misses those whom a claim has admitted since the backup. They have no token then, and the guide now says so.

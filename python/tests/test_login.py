@@ -110,6 +110,20 @@ def test_only_the_list_or_the_claim_lets_somebody_in(scene):
     assert scene.accepts(scene.log_in("hand"))
 
 
+def test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named(scene, tmp_path):
+    (sheet := tmp_path / "people.csv").write_text("name,email\ngil,Gil@x.example\nhal,hal@x.example\n")
+    scene.mesh.run("admin", "add-researchers", sheet, "--tokens", tmp_path / "tokens.csv")
+    scene.mesh.run("admin", "revoke-researcher", "hal")
+    before = scene.researchers()
+    assert "your address is that of gil" in scene.refusal_of(scene.account("gil", "gil@x.example", "proteomics"))
+    (scene.mesh.folder / "addresses.json").unlink()  # As in an old backup of the folder.
+    assert "has or had the name" in scene.refusal_of(scene.account("hal", "hal@x.example", "proteomics"))
+    assert scene.researchers() == before
+
+    scene.list_people("gil,gil@x.example", "--replace")
+    assert "Logged in as gil " in scene.begin("gil").answer("gil").outcome(0)
+
+
 def test_a_revocation_spares_the_researcher_who_is_named_like_the_address(scene):
     token = scene.mesh.run("admin", "add-researcher", "fay@x.example").stdout.strip()
     scene.list_people("fay,fay@x.example")

@@ -10,6 +10,7 @@
 //! invitations/SERIAL.toml
 //! researchers/NAME.toml  the hashes of the tokens that this name was given, one on each line
 //! intakes/HASH.txt     the same for researchers who were added together, each with the name
+//! addresses.json       each address that a sheet has given a researcher
 //! login.toml           the provider of logins, if there is one
 //! listed.json          who may log in
 //! owners/HASH-NAME.toml  the account at the provider to which a name belongs

@@ -1,4 +1,4 @@
-//! The folder's records of who may log in, and of whose each name is.
+//! The folder's records of who may log in, and of whose each name and address is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -14,6 +14,9 @@ const OWNERS: &str = "owners";
 
 /// By the researcher's name.
 pub(crate) type LoginList = BTreeMap<String, Listed>;
+
+/// Each address in lower case, with a name that a sheet has given it. None is ever dropped.
+type Addresses = BTreeSet<(String, String)>;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Listed {
@@ -60,6 +63,25 @@ impl AdminFolder {
         self.save_login_list(&list)
     }
 
+    pub(crate) fn addresses(&self) -> anyhow::Result<Addresses> {
+        let path = self.addresses_file();
+        if !is_present(&path)? {
+            return Ok(Addresses::new());
+        }
+        serde_json::from_str(&read_text(&path)?)
+            .with_context(|| format!("{} is damaged; restore it, or delete it", path.display()))
+    }
+
+    /// So that no claim gives these people a second name. The caller holds the folder's lock.
+    pub(crate) fn note_addresses(&self, new: Addresses) -> anyhow::Result<()> {
+        let mut all = self.addresses()?;
+        if new.is_subset(&all) {
+            return Ok(());
+        }
+        all.extend(new);
+        self.write(&self.addresses_file(), &serde_json::to_string(&all)?, 0o600)
+    }
+
     pub(crate) fn owners(&self) -> anyhow::Result<BTreeSet<Owner>> {
         let files = files_in(&self.path.join(OWNERS))?;
         let names = files.iter().filter_map(|it| it.file_name()?.to_str()?.strip_suffix(".toml"));
@@ -75,6 +97,10 @@ impl AdminFolder {
         let owner = Owner { account: Owner::account_of(issuer, subject), name: name.to_owned() };
         self.write_toml(&self.record(OWNERS, &owner), &Account { issuer, subject })?;
         Ok(owner)
+    }
+
+    fn addresses_file(&self) -> PathBuf {
+        self.path.join("addresses.json")
     }
 
     fn login_list_file(&self) -> PathBuf {

@@ -5,7 +5,8 @@
 use anyhow::{bail, ensure};
 use directory::{Admission, DirectoryError, NewResearcher};
 
-use crate::login_records::Listed;
+use crate::files::is_present;
+use crate::login::SETTINGS_FILE;
 use crate::{AdminFolder, Token};
 
 impl AdminFolder {
@@ -68,12 +69,13 @@ impl AdminFolder {
                 self.note_researcher(name, None)?;
             }
         }
-        // Or a claim could admit them as newcomers, who are named by their addresses. This only
-        // marks that name as taken, so a researcher who has it keeps their token.
-        let list = self.login_list()?;
-        for Listed { address, .. } in names.iter().filter_map(|name| list.get(name)) {
-            if directory::check_name(address).is_ok() {
-                directory.revoke_tokens(address, Vec::new()).await?;
+        // Or, once this folder is restored, a claim could admit them as newcomers, who are named by
+        // their addresses. This only marks that name as taken, so whoever has it keeps their token.
+        if is_present(&self.path.join(SETTINGS_FILE))? {
+            for (address, name) in self.addresses()? {
+                if names.contains(&name) && directory::check_name(&address).is_ok() {
+                    directory.revoke_tokens(&address, Vec::new()).await?;
+                }
             }
         }
         // Last, so that a sync which was cut short finds them again.

@@ -93,6 +93,7 @@ impl AdminFolder {
         }
         faults.into_result("nobody was listed")?;
         directory::check_entrants(&entrants)?;
+        self.note_addresses(rows::addresses_of(&rows))?;
 
         // The list comes last, so that it never has a name which the directory has refused.
         let admitted = Vec::from_iter(entrants.iter().map(|it| it.admission.researcher.clone()));

@@ -186,6 +186,7 @@ impl AdminFolder {
         }
         faults.into_result("nobody was added")?;
         directory::check_entrants(&entrants)?;
+        self.note_addresses(rows::addresses_of(&rows))?;
 
         tokens.save()?;
         let admitted = Vec::from_iter(entrants.iter().map(|it| it.admission.researcher.clone()));

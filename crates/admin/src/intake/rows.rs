@@ -80,6 +80,12 @@ pub(super) fn read(
     faults.into_result("nobody was added").map(|()| (rows, unread_columns))
 }
 
+/// Each in lower case, with its row's name.
+pub(super) fn addresses_of(rows: &[Row]) -> BTreeSet<(String, String)> {
+    let with_one = rows.iter().filter(|row| !row.email.is_empty());
+    with_one.map(|row| (row.email.to_ascii_lowercase(), row.name.clone())).collect()
+}
+
 impl Faults {
     pub(super) fn note_taken(&mut self, row: &Row) {
         self.note(row.line, format_args!("somebody has or had the name {}", row.name));

@@ -84,6 +84,10 @@ impl AdminFolder {
         if is_taken && is_new {
             bail!(refusal(format_args!("somebody has or had the name {name}")));
         }
+        // A second name would escape the first one's revocation, and the labs that block it.
+        if is_new && let Some((_, first)) = self.addresses()?.iter().find(|it| it.0 == name) {
+            bail!(refusal(format_args!("your address is that of {first}, who may not log in")));
+        }
         if is_taken && !records.has_live_token(&name) {
             if records.reason(&name, &given.hashes_of(&name)?) == Absence::Revoked {
                 bail!(refusal(format_args!("{name} has been revoked")));
