@@ -12,7 +12,6 @@ use spectra::{ShortDigest, shorten};
 
 use super::chains::{is_link_to, link_of};
 use super::contexts::VersionedContext;
-use super::contexts::versions::copied;
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::links::{close_run, end, links_to_end};
@@ -152,8 +151,7 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
         // 0.3.0 counted the versions of each deposit apart, so a context that it gave must stay.
         && !(is_earlier && ledger.contexts().known(&digest).is_some())
     {
-        let latest = ledger.contexts().get(&old.digest);
-        let latest = latest.filter(|it| it.version == copied(it.version));
+        let latest = ledger.contexts().last_copied(&old.digest);
         let inherited = latest.map(|it| VersionedContext { digest, ..it.clone() });
         let is_erased = ledger.is_withdrawn(&old.digest) && ledger.is_retired(old.number);
         let erased = ledger.marks().lost_contexts(&old.digest).max().filter(|_| is_erased);
@@ -171,7 +169,7 @@ fn note_erased_contexts(ledger: &mut Ledger) {
         marks.has_exactly(Mark::Closed(link)) && !marks.has_exactly(Mark::Ended(link))
     };
     let erased = ledger.contexts().of_withdrawn().filter(is_open);
-    let copies = erased.filter(|it| ledger.is_typed() && it.version == copied(it.version));
+    let copies = erased.filter(|_| ledger.is_typed());
     for mark in Vec::from_iter(copies.map(|it| Mark::LostContext(name_of(&it.digest), it.version)))
     {
         ledger.mark(mark);

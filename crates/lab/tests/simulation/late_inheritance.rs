@@ -1,11 +1,13 @@
-//! Scenes in which a restore comes between a replacement and the context of what it replaces.
+//! Scenes in which a restore or a delay comes between a replacement and the context of what it replaces.
 
 use std::time::Duration;
 
 use context::DepositContext;
-use spectramesh_lab::machine::{DepositName, Fact, Request};
+use directory::LabChange;
+use spectra::Provenance;
+use spectramesh_lab::machine::{DepositName, Event, Fact, Request};
 
-use crate::files::digest;
+use crate::files::{describe_as, digest};
 use crate::two_histories::worlds;
 use crate::world::{Host, World, ms};
 
@@ -81,5 +83,31 @@ fn a_revival_keeps_its_context_though_the_withdrawal_before_it_is_lost() {
         world.go_back(backup, Some(disks));
         world.start_lab();
         assert_eq!(world.context_of_file(2), own);
+    }
+}
+
+/// The replacement's record was sent before both corrections, and is slow.
+#[test]
+fn a_replacement_inherits_a_confirmed_correction_behind_one_that_has_failed() {
+    for (mut world, restarts) in worlds().zip([false, true].repeat(12)) {
+        world.save([1]);
+        let provenance = Provenance { replaces: Some(world.link_to_file(1)), ..Default::default() };
+        let confirmed = world.give_first_deposit("rat");
+        world.begin_correcting("mouse");
+        world.run_until(|it| it.context_of_file(1) != confirmed);
+        world.nodes.iter_mut().for_each(|it| it.is_disk_full = true);
+        world.run_for(ms(20_000));
+        world.nodes.iter_mut().for_each(|it| it.is_disk_full = false);
+        world.run_for(ms(10_000));
+        if restarts {
+            world.start_lab_on(world.copy_disks());
+        }
+        (0..world.nodes.len())
+            .for_each(|it| world.store_file(it, (digest(2), provenance), |_, _| ()));
+        world.run_for(ms(100));
+        world.change_lab(0, None, LabChange::Record(describe_as(digest(2), provenance))).unwrap();
+        world.send(0, Event::SyncRequested);
+        world.run_for(ms(5000));
+        assert_eq!((world.published(), world.context_of_file(2)), ((2, vec![1]), confirmed));
     }
 }

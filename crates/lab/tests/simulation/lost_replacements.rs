@@ -217,3 +217,20 @@ fn a_replacement_whose_retirement_is_lost_does_not_double_the_next_one() {
         assert_eq!((page.published, page.retired), (3, vec![1, 2]));
     }
 }
+
+#[test]
+fn a_withdrawal_that_leaves_its_predecessor_searched_says_so() {
+    for mut world in worlds() {
+        world.save([1]);
+        let link = world.link_to_file(1);
+        world.begin_replacing(0, link, 2, "");
+        world.run_until(|it| it.directory.present_history(0).len() == 2);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        let retirement = Command::RetireDeposit { lab: "lab-0".into(), number: 2 };
+        world.directory.state.apply(retirement).unwrap();
+        world.run_for(ms(20_000));
+        world.withdraw_number(2, Some(Refusal::RivalStays(1, digest(1))));
+        assert_eq!(world.published(), (2, vec![2]));
+        assert!(world.nodes.iter().all(|it| it.disk.files.keys().eq([&digest(1)])));
+    }
+}

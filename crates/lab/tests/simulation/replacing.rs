@@ -63,7 +63,7 @@ impl World {
         context(text)
     }
 
-    fn begin_correcting(&mut self, text: &str) -> Reply {
+    pub fn begin_correcting(&mut self, text: &str) -> Reply {
         let subject = ContextOf::Deposit(DepositName { number: 1, digest: Some(digest(1)) }, None);
         self.reply_to(0, Request::SetContext(subject, context(text)))
     }

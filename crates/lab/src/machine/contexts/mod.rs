@@ -45,6 +45,8 @@ pub struct ListedContext {
 #[derive(Default)]
 pub struct Contexts {
     held: ChangeList,
+    /// Where the held one is not [`copied`], and so may be a failed write: the latest that was.
+    outranked: BTreeMap<Digest, VersionedContext>,
     /// The versions that the directory is known to have, and this node has not.
     lacking: BTreeMap<Digest, ContextVersion>,
     /// These are in no file any more, and stay in memory while batches may count their deposits.
@@ -61,6 +63,13 @@ impl Contexts {
         self.held.get(digest)
     }
 
+    /// The latest that a curator may have been told of.
+    pub fn last_copied(&self, digest: &Digest) -> Option<&VersionedContext> {
+        self.get(digest)
+            .filter(|it| it.version == copied(it.version))
+            .or(self.outranked.get(digest))
+    }
+
     pub fn held(&self) -> &ChangeList {
         &self.held
     }
@@ -72,12 +81,15 @@ impl Contexts {
 
     /// All but those of withdrawn deposits.
     pub fn lasting(&self) -> impl Iterator<Item = &VersionedContext> {
-        self.held.iter().filter(|it| !self.withdrawn.contains(&it.digest))
+        self.outranked
+            .values()
+            .chain(self.held.iter())
+            .filter(|it| !self.withdrawn.contains(&it.digest))
     }
 
-    /// The others.
+    /// The [last copied](Self::last_copied) of each of those.
     pub fn of_withdrawn(&self) -> impl Iterator<Item = &VersionedContext> {
-        self.withdrawn.iter().filter_map(|it| self.get(it))
+        self.withdrawn.iter().filter_map(|it| self.last_copied(it))
     }
 
     pub fn lacking(&self) -> &BTreeMap<Digest, ContextVersion> {
@@ -91,6 +103,7 @@ impl Contexts {
     pub(super) fn discard(&mut self, digest: &Digest) {
         self.discarded.extend(self.get(digest).map(|it| (*digest, it.version)));
         self.held.remove(digest);
+        self.outranked.remove(digest);
         self.unnumbered.remove(digest);
     }
 
@@ -122,6 +135,7 @@ impl Contexts {
 
     /// Says whether it was news. `number` is that of its deposit, if that has one.
     pub(super) fn take(&mut self, new: &VersionedContext, number: Option<u32>) -> bool {
+        self.keep_last_copied(new);
         if self.get(&new.digest).is_some_and(|own| own.version >= new.version) {
             return false;
         }
@@ -132,6 +146,17 @@ impl Contexts {
         }
         number.into_iter().for_each(|number| self.note_number(&new.digest, number));
         true
+    }
+
+    fn keep_last_copied(&mut self, new: &VersionedContext) {
+        let Some(held) = self.get(&new.digest).filter(|_| new.digest != EPOCH) else { return };
+        let latest = held.version.max(new.version);
+        let both = self.last_copied(&new.digest).into_iter().chain([new]);
+        let last = both.filter(|it| it.version == copied(it.version)).max_by_key(|it| it.version);
+        match last.filter(|it| it.version < latest).cloned() {
+            Some(last) => self.outranked.insert(new.digest, last),
+            None => self.outranked.remove(&new.digest),
+        };
     }
 
     pub(super) fn expect(&mut self, digest: Digest, version: ContextVersion) {
@@ -182,6 +207,7 @@ impl Contexts {
         self.lacking.retain(|digest, _| !is_gone(digest));
         for digest in self.withdrawn.extract_if(.., is_gone) {
             self.held.remove(&digest);
+            self.outranked.remove(&digest);
             self.unnumbered.remove(&digest);
             if let Some(number) = number_of(&digest) {
                 Arc::make_mut(&mut self.table).set(number, DepositContext::default());

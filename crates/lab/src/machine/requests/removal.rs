@@ -20,7 +20,7 @@ use library::Digest;
 use spectra::ShortDigest;
 
 use super::confirmation::{DIRECTORY_TIMEOUT, Securing};
-use crate::machine::chains::{is_live, refuse_removed};
+use crate::machine::chains::{is_link_to, is_live, link_of, refuse_removed};
 use crate::machine::inventory::Inventory;
 use crate::machine::links::{close_run, end, links_to_end};
 use crate::machine::marks::Mark;
@@ -37,7 +37,8 @@ enum Stage {
     Hearing(Digest, Securing),
     /// With the links that are to be ended, and the one that a later revival takes.
     Closing(Digest, Vec<ShortDigest>, ShortDigest, Securing),
-    Confirming(Securing),
+    /// With the file, if one is withdrawn.
+    Confirming(Option<Digest>, Securing),
 }
 
 #[derive(Clone, Copy)]
@@ -77,7 +78,7 @@ impl Removal {
                     .map_err(Refusal::Directory),
                 Stage::Hearing(_, securing)
                 | Stage::Closing(.., securing)
-                | Stage::Confirming(securing) => securing.step(services, turn)?,
+                | Stage::Confirming(_, securing) => securing.step(services, turn)?,
             };
             match outcome.map_err(reworded).and_then(|()| self.next_stage(services, turn)) {
                 Ok(Some(stage)) => self.stage = stage,
@@ -88,10 +89,13 @@ impl Removal {
 
     fn next_stage(&self, services: &mut Services, turn: &Turn) -> Result<Option<Stage>, Refusal> {
         let digest = match (&self.stage, self.removed) {
-            (Stage::Confirming(_), _) => return Ok(None),
+            (Stage::Confirming(file, _), _) => {
+                file.iter().try_for_each(|it| refuse_spared(it, &services.inventory))?;
+                return Ok(None);
+            }
             (Stage::Reading(..), Removed::Lab) => {
                 services.inventory.leave();
-                return Ok(Some(Stage::Confirming(Securing::begin(services, turn))));
+                return Ok(Some(Stage::Confirming(None, Securing::begin(services, turn))));
             }
             (Stage::Reading(..), Removed::Deposit(name)) => digest_named(name, services)?,
             (Stage::Reading(..), Removed::File(digest) | Removed::Replacements(digest))
@@ -108,7 +112,8 @@ impl Removal {
                         self.refuse_replaced(*digest, &services.inventory)?;
                     }
                     end(links, &mut services.inventory);
-                    return Ok(Some(Stage::Confirming(Securing::begin(services, turn))));
+                    let file = (!matches!(removed, Removed::Replacements(_))).then_some(*digest);
+                    return Ok(Some(Stage::Confirming(file, Securing::begin(services, turn))));
                 }
                 *digest
             }
@@ -182,6 +187,19 @@ impl Removal {
             Some(it) => Err(Refusal::RivalStays(it.number, it.digest)),
         }
     }
+}
+
+/// A replacement that never took over goes alone. Its curator must hear of that, since it may have a
+/// receipt, if a restore has lost its publication.
+fn refuse_spared(file: &Digest, inventory: &Inventory) -> Result<(), Refusal> {
+    let (Some(own), chains) = (inventory.ledger().record_of(file), inventory.chains()) else {
+        return Ok(());
+    };
+    // One of an earlier release is withdrawn in order to keep the other.
+    let is_new =
+        link_of(own).zip(chains.predecessor(own)).is_some_and(|(it, old)| !is_link_to(it, old));
+    let earlier = chains.searched_instead_of(*file).find(|it| is_new && it.number < own.number);
+    earlier.map_or(Ok(()), |it| Err(Refusal::RivalStays(it.number, it.digest)))
 }
 
 /// The second mark counts for [`api::Removals::kept`].
