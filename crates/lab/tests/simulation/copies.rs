@@ -139,6 +139,16 @@ impl World {
         }
     }
 
+    /// The curators' API then asks, and adopts nothing.
+    pub fn would_adoption_copy_a_scan(&self, node: NodeId) -> bool {
+        let Some(machine) = self.nodes[node].running.as_ref().map(|it| &it.machine) else {
+            return false;
+        };
+        let is_of_no_run = |it: &&Digest| self.chains.run_of(self.nodes[node].lab, it).is_none();
+        let is_copy = |file| machine.records().any(|it| self.copies.overlap(file, &it.digest));
+        machine.set_aside().filter(is_of_no_run).any(is_copy)
+    }
+
     /// The uploads for whose sake a node may be recording this deposit.
     pub fn uploads_of(&self, node: NodeId, digest: &Digest) -> Vec<ModelUpload> {
         let all = self.nodes[node].running.iter().flat_map(|it| it.uploads.values());

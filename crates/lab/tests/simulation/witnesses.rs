@@ -204,7 +204,9 @@ impl World {
                 let node = self.labs[lab][0];
                 self.count("adoptions");
                 self.at_node(node, move |world, node| {
-                    if !world.would_adoption_double_a_run(node) {
+                    if !world.would_adoption_double_a_run(node)
+                        && !world.would_adoption_copy_a_scan(node)
+                    {
                         world.request(node, Request::Adopt, |_, _| ())
                     }
                 });
