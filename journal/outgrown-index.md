@@ -57,6 +57,14 @@ A query reads all its candidates, so its cost grows with the lab: 2,200 candidat
   The table above is from before that change.
 - **"One more setting does no harm."** `up` wrote `grow_onto_disk = false` into every lab's file, which a node of 0.4.0 refuses. It is now left out unless it is set.
 
+## A trial by the guide
+
+Two meshes of one lab got the same deposits, replacements and withdrawals, and one lab had `memory_mb` and `grow_onto_disk`. It was killed during most deposits and at some starts, and its files were flipped, cut, zeroed, swapped and deleted.
+After each of 21 steps we compared six kinds of search, two of sightings, and look-ups. All were equal, for about 400,000 spectra under 120 MB and 1.9 million under 300 MB. The queries came from the deposited files, three of which were real.
+In the larger lab only the flips made the running node rebuild. The other damage was to two files each, and no search met it.
+
+With release builds, resident memory peaked at 262 MiB under the limit of 300 MB, but at 165 MiB under that of 120 MB. So `memory_mb` is no hard bound for a small node that grows.
+
 ## What is left
 
 - The first look-up, and each outline for a new leaf, read the whole index.
