@@ -24,6 +24,7 @@ ARCHIVES = ROOT / "testdata" / "releases"
 LEFT_OUT = {"node.toml", "node.log", "mesh.json", "example.mgf"}
 LABS = PLAIN, CLOSED, SUSPENDED, LEFT, REVOKED = range(5)
 FILES, WITHDRAWN, RETIRED = 5, 2, 3  # A file's number is that of its deposit.
+UNIDENTIFIED = [peptide_number(900), peptide_number(901)]
 
 
 def peptides(lab, file):
@@ -76,6 +77,28 @@ def add_later_history(mesh):
     return {"visitor": admin(mesh, "add-researcher", "visitor", "--expires", 7000)}
 
 
+def add_history_of_level_17(mesh):
+    """A whole run at the suspended lab, which has replaced a part of itself. Returns a token that has been extended."""
+    admin(mesh, "reinstate-lab", name_of(SUSPENDED))
+    for count, answer in ((1, ""), (2, f"&replace={FILES + 1}")):
+        path, run = f"/v1/deposits?name=whole.mgf&unidentified=keep{answer}", "".join(map(mgf, UNIDENTIFIED[:count])).encode()
+        until("a whole run is saved", lambda path=path, run=run: mesh.at_lab(SUSPENDED, path, run)[0] in (200, 201))
+    admin(mesh, "suspend-lab", name_of(SUSPENDED))
+    token = admin(mesh, "add-researcher", "extended", "--expires", 1)
+    admin(mesh, "extend-tokens", "extended", "--expires", 7000)
+    return {"extended": token}
+
+
+def faults_of_the_whole_run(mesh, token):
+    def rows():
+        body = json.dumps({"spectra": [*map(spectrum_of, UNIDENTIFIED)]}).encode()
+        results = (call(mesh.layout["gateways"][0] + "/v1/sightings", token, body)[1] or {}).get("results", [])
+        return [(row["lab"], row["peptide"], row["spectra"], row["best"], bool(row["first_deposited"])) for it in results for row in it["sightings"]]
+
+    due = [(name_of(SUSPENDED), None, 1, {"deposit": FILES + 2, "index": index}, True) for index in range(len(UNIDENTIFIED))]
+    return [] if within(60, lambda: rows() == due) else [f"the whole run is seen as {rows()}"]
+
+
 def search(mesh, gateway, token, **options):
     spectra = [spectrum_of(peptide) for lab in LABS for file in range(1, FILES + 1) for peptide in peptides(lab, file)]
     status, answer = call(gateway + "/v1/search", token, json.dumps({"spectra": spectra, "deadline_ms": 5000, **options}).encode())
@@ -120,6 +143,7 @@ def record(name):
         with staged("--labs", len(LABS), "--lab-replicas", 2, "--spectra-per-lab", 0, "--researchers", 1, folder=folder) as mesh:
             tokens = make_history(mesh, can_withdraw)
             tokens |= add_later_history(mesh) if mesh.run("lab", "context", "--help").returncode == 0 else {}
+            tokens |= add_history_of_level_17(mesh) if mesh.run("seen", "--help").returncode == 0 else {}
             # By then every change holds, and what was withdrawn is erased. A node of the first release hears of a retirement only when it is searched.
             within(35, lambda: not observe(mesh, tokens, can_withdraw))
             seen = observe(mesh, tokens, can_withdraw)
@@ -199,6 +223,7 @@ def faults_of(archive):
                 faults += faults_of_a_start(mesh, **then)
                 faults += faults_in_use(mesh, then["can_withdraw"]) if is_converted else []
                 faults += faults_of_later_changes(mesh, then["tokens"]["ada"], then["can_withdraw"]) if is_converted else []
+                faults += faults_of_the_whole_run(mesh, then["tokens"]["extended"]) if is_converted and "extended" in then["tokens"] else []
         print(f"{archive.name}:", "\n  ".join(faults[:20]) or "holds", flush=True)
         return faults
 
