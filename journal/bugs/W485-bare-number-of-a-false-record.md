@@ -11,6 +11,7 @@ The directory doubts only the numbers beyond those that it had published, so a w
 
 If a restarted directory has published records of 0.2.0 or earlier that no node's ledger and no own tip reaches, the lab leaves a mark. From that number on, such deposits are withdrawn or corrected only with their digests.
 The directory could have doubted every number of an old backup. But that would have met every lab of a mesh that upgrades while it is stopped.
+A lab of 0.1.0 has no ledger, so its deposits do need their digests after the upgrade.
 
 The deposits of that plan now have the revision of 0.2.0, as those of a real tail would.
 

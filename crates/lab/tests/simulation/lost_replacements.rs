@@ -234,3 +234,25 @@ fn a_withdrawal_that_leaves_its_predecessor_searched_says_so() {
         assert!(world.nodes.iter().all(|it| it.disk.files.keys().eq([&digest(1)])));
     }
 }
+
+#[test]
+fn a_node_that_confirms_alone_gives_no_withdrawal_back_without_its_replacement() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 2) {
+        world.record_replacement();
+        world.run_until(|it| it.published().0 == 2);
+        world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(15_000));
+        for way in [(Host::Node(0), Host::Node(1)), (Host::Node(1), Host::Node(0))] {
+            world.cuts.insert(way, world.now + ms(100_000));
+        }
+        world.run_for(ms(2000));
+        world.send(1, Event::SyncRequested);
+        world.run_for(ms(3000));
+        world.directory.restore(EMPTY);
+        world.directory.begin_era();
+        let bars = |it: &World| it.directory.state.bars_after(LabId(0), None).unwrap();
+        world.run_until(|it| bars(it).contains(&digest(1)));
+        world.stop_node(1, false);
+        world.run_until(|it| it.directory.page(0).unwrap().is_confirmed);
+        assert_eq!(world.published(), (2, vec![1]));
+    }
+}

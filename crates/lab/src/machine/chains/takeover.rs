@@ -91,6 +91,16 @@ impl<'a> Chains<'a> {
         (self.ledger.is_withdrawn(&old.digest) && !is_link_to(link, old)).then_some(old.digest)
     }
 
+    /// The last replacement that must have been published, since nothing else has withdrawn its
+    /// predecessor.
+    pub fn proved_published(self) -> u32 {
+        let is_proved = |new: &&RecordedDeposit| {
+            !link_of(new).is_some_and(is_revival)
+                && self.just_replaced_by(new).is_some_and(|old| !self.is_closed(run_link(&old)))
+        };
+        self.unpublished().filter(is_proved).last().map_or(0, |it| it.number)
+    }
+
     /// See [`chain_losses`](crate::machine::chain_losses).
     pub fn replaced_by_nothing(self) -> impl Iterator<Item = Digest> {
         let replaced = self.recorded_among(self.ledger.marks().replaced()).map(|it| it.digest);

@@ -68,7 +68,8 @@ impl DirectoryReconciler {
     ) {
         let ledger = inventory.ledger();
         // A withdrawal that has come meanwhile must not go without the replacement that caused it.
-        self.to_publish = self.to_publish.max(ledger.published());
+        let proved = if page.is_confirmed { 0 } else { inventory.chains().proved_published() };
+        self.to_publish = self.to_publish.max(ledger.published()).max(proved);
         let lost = directory_gaps::build(
             inventory,
             &page,
