@@ -37,9 +37,13 @@ pub fn merge(
 ) -> MergeOutcome {
     let has_withdrawals = theirs.withdrawn.is_some()
         || theirs.summary.withdrawn_sum == inventory.ledger().withdrawn_sum();
-    // A revival would inherit the context of a deposit whose withdrawal this node has missed.
+    let progress = inventory.ledger().contexts().held().progress();
+    let has_contexts = progress.includes_with(&theirs.summary.contexts, &theirs.contexts);
+    // A deposit would be searched without its context. A revival would inherit that of a deposit whose
+    // withdrawal this node has missed.
     let is_early = |it: &RecordedDeposit| {
-        !has_withdrawals && link_of(it).is_some() && it.number > inventory.ledger().count()
+        it.number > inventory.ledger().count()
+            && (!has_contexts || !has_withdrawals && link_of(it).is_some())
     };
     let agreement = match takes_records && !theirs.records.iter().any(is_early) {
         true => merge_records(inventory, theirs, turn),

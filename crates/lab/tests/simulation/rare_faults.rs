@@ -192,3 +192,28 @@ fn a_withdrawal_that_only_the_directorys_marks_have_is_finished() {
     assert_eq!(world.published(), (1, vec![1]));
     assert!(world.nodes[0].disk.files.is_empty());
 }
+
+#[test]
+fn a_node_takes_no_record_from_a_peer_without_its_context() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 2) {
+        let for_long = world.now + ms(60_000);
+        world.begin_upload(1, (digest(1), Default::default()), giving("mouse"));
+        world.run_until(|it| !it.directory.present_history(0).is_empty());
+        let [first, second] = [0, 1].map(Host::Node);
+        let ways = [(Host::Directory, first), (first, second), (second, first)];
+        world.cuts.extend(ways.map(|way| (way, for_long)));
+        world.run_for(ms(1000));
+        world.stop_node(1, false);
+        world.start_node(1);
+        world.cuts.remove(&(second, first));
+        world.run_for(ms(5000));
+        let machine = world.first_machine();
+        assert!(
+            machine.record_of(&digest(1)).is_none() || machine.context_of(&digest(1)).is_some()
+        );
+        world.cuts.remove(&(first, second));
+        world.run_for(ms(5000));
+        assert!(world.first_machine().record_of(&digest(1)).is_some());
+        assert!(!world.context_of_file(1).is_empty());
+    }
+}

@@ -33,6 +33,12 @@ impl ContextProgress {
     pub fn includes(&self, other: &ContextProgress) -> bool {
         self.read_of(other.own.0) >= other.own.1
     }
+
+    /// Whether it will, once it has taken in this page of the `other`.
+    pub fn includes_with(&self, other: &ContextProgress, page: &ContextPage) -> bool {
+        self.includes(other)
+            || page.after <= self.read_of(other.own.0) && page.through >= other.own.1
+    }
 }
 
 /// The contexts that the changes `after + 1` to `through` of the sender's list have left.
