@@ -129,6 +129,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [a-gateway-short-of-cpu.md](a-gateway-short-of-cpu.md) | Parsing gives way to all else, and a standing queue is refused at once |
 | [acceptance-without-the-directory.md](acceptance-without-the-directory.md) | How a gateway hears of an accepted loss in an outage, and what `chaos` still loses |
 | [slow-paths.md](slow-paths.md) | What `chaos` loses, by kind, and hedges for paths that are slow and never silent |
+| [what-failures-cost.md](what-failures-cost.md) | Starved tiers, kills and pauses on real processes, and the episodes that hold them to their goals |
 | [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
 | [sharing-a-full-mesh.md](sharing-a-full-mesh.md) | People beside whole runs: a quota for heavy researchers, and three designs that lost |
 | [surging-quota.md](surging-quota.md) | How a gateway finds out that a flood was only a fault, and why idle labs do not prove it |

@@ -47,3 +47,5 @@ The delay of an aggregator is also left out once sound twins are at work for all
 An earlier try did not ask whether the twin reports any labs, and so failed `the_delay_behind_leaves_that_are_all_avoided_is_still_reported`.
 
 Seed 9311 then had 85.1% good batches, in one run on busy cores. The cuts of labs and lines still begin at one delay and hold a stricter one. That may be why healthy labs are missing.
+
+[Later runs](../acceptance-without-the-directory.md#chaos-afterwards) have 81001 as another such seed, and an attempt that failed.
