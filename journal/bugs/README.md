@@ -100,6 +100,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W491 | [A withdrawal was confirmed although the deposit's predecessor was searched again](W491-withdrawal-leaves-its-predecessor.md) |
 | W492 | [A restoration gave back a replaced deposit's withdrawal without its replacement](W492-restoration-withdraws-without-publishing.md) |
 | W493 | [A peer took a record without its context, and the deposit was searched without one](W493-record-travels-without-its-context.md) |
+| W494 | [An interrupted withdrawal passed for a replacement, and a sound lab was `damaged`](W494-interrupted-withdrawal-passes-for-a-replacement.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |

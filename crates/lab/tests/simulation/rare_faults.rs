@@ -217,3 +217,23 @@ fn a_node_takes_no_record_from_a_peer_without_its_context() {
         assert!(!world.context_of_file(1).is_empty());
     }
 }
+
+#[test]
+fn an_interrupted_withdrawal_of_a_run_is_no_lost_replacement() {
+    let mut world = lab_of(1);
+    world.save([1]);
+    world.replace(1, 2);
+    let link = world.link_to_file(2);
+    world.begin_replacing(0, link, 3, "mouse");
+    world.run_until(|it| it.directory.present_history(0).len() == 3);
+    world.nodes[0].is_disk_full = true;
+    world.run_for(ms(1000));
+    world.promises[0].asked_to_withdraw.insert(digest(3));
+    world.request(0, Request::WithdrawFile(digest(1)), |_, outcome| assert!(outcome.is_err()));
+    world.run_for(ms(3000));
+    world.directory.restore(EMPTY);
+    world.directory.begin_era();
+    world.run_for(ms(15_000));
+    assert_eq!(world.published(), (2, vec![1, 2]), "the scene did not come about");
+    assert_eq!(world.directory.state.losses_of(LabId(0)), []);
+}

@@ -23,7 +23,7 @@ use super::confirmation::{DIRECTORY_TIMEOUT, Securing};
 use crate::machine::chains::{is_link_to, is_live, link_of, refuse_removed};
 use crate::machine::inventory::Inventory;
 use crate::machine::links::{close_run, end, links_to_end};
-use crate::machine::marks::Mark;
+use crate::machine::marks::{Mark, run_link};
 use crate::machine::protocol::DepositName;
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -154,6 +154,8 @@ impl Removal {
             if number.is_some_and(|it| !inventory.lost().contains(&it)) {
                 inventory.note_hashed(file);
             }
+            // Or it would pass for replaced, if the request ends before its other links are closed.
+            inventory.ledger_mut().mark(Mark::Closed(run_link(file)));
             inventory.withdraw(*file);
         }
         Ok(files.into_iter().collect())
