@@ -129,3 +129,17 @@ spectramesh bench mesh --labs 200 --spectra-per-lab 100000 --seed 40109 --find-m
 cargo run --locked --profile quick --example write_library -- 300000 1 > library.mgf
 SPECTRAMESH=BINARY python3 -m scripts.time_operations library.mgf --labs 3 --restarts 1 --seed 40109
 ```
+
+## Failures and overload, on a build before 0.5
+
+These are 64 labs of 4 million with `--mass-slice 0.01`, on 28 cores of an AMD EPYC with the `quick` profile. Each run lasts 16 s. The peak was 370 batches of mean 100 a second, and no answer was wrong.
+
+| Case | Outcome |
+|---|---|
+| At 80% of the peak, the busiest leaf, the busiest regional and the directory's leader are killed in turn | 99.89, 99.89, 99.73, 99.94 and 99.64% good, with no refusal |
+| Twice the peak is offered, in one run | 0.99 of the peak is good, and 99% of the refusals take 46 ms at most |
+
+```sh
+scripts/overload hundreds peak 2P kills kills kills kills kills --begin-at 450 --seconds 16 --check 10 \
+    --shape='--labs 64 --spectra-per-lab 4000000 --mass-slice 0.01'
+```
