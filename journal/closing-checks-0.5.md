@@ -14,7 +14,7 @@ It already had replacements, sightings and unidentified spectra. The recorder ha
 | Python, the page and the `deposit` command met no faults | Three trials below, judged by the second scorer. They are not in the repository |
 | No lab searched from its disk | A run with `memory_mb = 170` and `grow_onto_disk` |
 
-Guesses that all researchers share were [taken out again](guessed-thresholds.md), so only each researcher's own were there to test. Nearly all the guessed batches of these runs were drills.
+Guesses that all researchers share were [taken out again](thresholds.md), so only each researcher's own were there to test. Nearly all the guessed batches of these runs were drills.
 
 Two bugs were planted in 141b03b0, each for a short run with seed 8106.
 
