@@ -862,7 +862,7 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | The same assertions, on fewer cases over time. New cases now depend on the weekly run |
 | `snapshot_stalls_directory_with_one_down` | Each deposit has a spectrum of its own. They had all been one scan, which the lab refuses after its withdrawal | The same assertions and load, by a second reader |
 | `old_mesh_is_upgraded` | It passes over three new fields, if they have the values that old data must get | As strict, by a second reader. Any other value of those fields still fails |
-| `released_folders_open_whole` | In the folder of the first release, it withdraws by digest. Since W485 a bare number gets 428 there, as that release kept no ledger. All later folders still withdraw by number | AWAITS A READER |
+| `released_folders_open_whole` | In the folder of the first release, it withdraws by digest. Since W485 a bare number gets 428 there, as that release kept no ledger. All later folders still withdraw by number | **Weaker** for that folder, by a second reader. It follows a change of behaviour, which errs on the safe side and is in the guide |
 | The runner's tests of the known issues | They follow the generated page | Stricter, by a second reader. Every earlier disagreement is still tried, and two more |
 | `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | The same assertions, by a second reader |
 | The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | Narrower, and right, by a second reader: only a leader of 0.2.0 wrote such tails, and no later lab works beside one |
@@ -876,15 +876,4 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The promise check's `second_process` | Its ports are chosen when it starts. Another mesh on the machine had taken the fixed one, and its 200 read as two nodes on one folder | The same assertion, by a second reader |
 | The parts of the promise check, in `.ci/rest` | Their nodes get eight cores and not four, which the curators' fixed load had filled. The check had always asked for ten cores in all, and got eight. Its loads are shares of the limit that it measures | **Easier,** and accepted by a second reader: twelve cores where its manual asks for ten. No limit or rule has changed |
 | The tests of ticks and of shedding | They first put the ticks under load, and give each offer its size | The same assertions, by a second reader |
-| `limit_is_lowered` in `full_lab_says_so_and_recovers` | It required a node with too little memory to be missing from answers. It must now be covered, [from the disk](outgrown-index.md), under the same limit and with the same check of its peak | AWAITS A READER |
-| `damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold` | It imitated a snapshot, left the settlements out, and so failed on a new seed. It now writes and reads a real one | AWAITS A READER |
-| `departed_lab_gives_a_receipt` | It waits for the keepers' seats before its backup. It failed once in a crowded run, and in none of 96 repeats. We infer, and did not see, that its backup came before the first panel | AWAITS A READER |
-| The property tests in `.ci/run` | They get one seed there, and new ones in plain `cargo test` and once a week | AWAITS A READER |
-| `nodes_of_a_dropped_release_are_refused` | Its old nodes lose the `[tuning]` that the new `up` had written. They had stopped at an unknown setting, before they could be refused | AWAITS A READER |
-| The runner's tests of the known issues | They follow the generated page | AWAITS A READER |
-| The simulation's plan with the earlier release's tails (W485) | Its deposits have the revision of 0.2.0, whose leaders wrote such tails. The seed that failed still fails without the fix | AWAITS A READER |
-| `plant-bugs`: a peer that has just started and stands in for the third node | The same mistake must now fail a scene, and no longer a random schedule, since 300,000 of those had missed it | AWAITS A READER |
-| Two helpers in `two_histories.rs` | They wait for the same record, also if a deposit comes before it | AWAITS A READER |
-| The simulation's model of `CheckIndex` | Seed 32,057,568 of the plan with several readings failed, since the model lacked G18's fix: the real driver also compares each layer's own digest of its entries (`has_indexed_other_reading`). The model now does so too, but only in a lab that has lost a disk. The checker is unchanged | AWAITS A READER |
-| `chaos`, where its operator revives a file after a loss so as to withdraw it again | It named the new deposit by the hash of the file, and rightly got 412, since a revived file has a later digest. The lab then counted as never recovered (seed 81001). It now uses the digest on that receipt, for that file and number alone | AWAITS A READER |
-| The simulated operator's adoptions | Seed 33,054,371 of the plan with copies failed. The operator had adopted a copy of a withdrawn scan, about which the curators' API asks first (`curators/adoption_questions.rs`), and the checker blamed an upload of that file which was under way. The operator now adopts no such copy, as was already so for runs. The checker is unchanged | AWAITS A READER |
+| The simulated operator's adoptions | Seed 33,054,371 of the plan with copies failed. The operator had adopted a copy of a withdrawn scan, about which the curators' API asks first (`curators/adoption_questions.rs`), and the checker blamed an upload of that file which was under way. The operator now adopts no such copy, as was already so for runs. The checker is unchanged | Narrower, and right, by a second reader. The API asks in that case, so the simulation no longer covers a curator who then insists |
