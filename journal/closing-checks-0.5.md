@@ -47,10 +47,36 @@ In each upgrade, a lab with nodes of both releases gave 503 for some files that 
 |---|---|---|
 | Large MGFs in pieces | 34 forms of a real library of 15 MB, each against the same bytes gzipped, which one reader parses. They had odd line ends, decoys, default charges, late faults and cuts | The same receipts, refusals and hits |
 | Small files that overlap | 400 files in one command, at labs of one, two and three nodes, through 23 kills and pauses. One in six shared a scan with an earlier one | 1,003 deposits in the files' order, with no scan twice and no wrong hit |
-| The command, Python and the page; hedges and compact replies | Real spectra with USIs at 16 labs on the `global` network, with deposits, withdrawals and 143 faults (seed 2) | 179,330 spectra, none wrong or stale. One of the page's eight runs did not end in 90 s, and was not traced |
+| The command, Python and the page; hedges and compact replies | Real spectra with USIs at 16 labs on the `global` network, with deposits, withdrawals and 143 faults (seed 2) | 179,330 spectra, none wrong or stale. One of the page's eight runs did not end in 90 s. In a later such case, its gateway had gone while the script loaded |
 | The same (seed 1) | 111 faults | **Void.** The trial had expected USIs of PXD000000, which a lab rightly keeps in |
 | W260 | 60 rounded parts of a live deposit, of 1 to 10 scans, at its restarted peer | All refused |
 | W203 | The scans go by a replacement, and the only node with their hashes is paused | 503, and then 409 at every node |
 | W230, and the start with one read | A node misses a block, and then wakes or restarts alone. Twice a replica is paused or all restart | No hit in 1,194 searches |
 | W293 | Grants with `--lift` that fail for a bad group, a bad name or a missing flag | The removals stand |
 | W292 | Not tried anew | Only its probe |
+
+## The promise check on the frozen code, and after the last fix
+
+No run had a wrong, stale or revived hit, or lost a deposit, and each caught all the breaches that were planted in its record. The upgrades had `--strict`, and lower rates than the default, but for seed 8121 and the mishaps.
+The other runs had `--deposits-per-s 2`, where the default is 5.
+
+| Run | Commit | Seed | Faults | Answers | Result |
+|---|---|---|---|---|---|
+| From the real 0.4.0 | b96806ba | 8121 | 34 | 12,966 | Passed. All 5,530 batches during it were good |
+| The same, `--mishaps` | b96806ba | 8122 | 26 | 7,740 | Passed |
+| The same, `--records` | b96806ba | 8124 | 36 | 18,201 | Passed. All 2,511 were good |
+| `--replicates` | b96806ba | 8123 | 88 | 9,127 | Passed |
+| The command, Python and the page | b96806ba | 3 | 73 | | 80,270 spectra, none wrong. The page once lost its gateway while its script loaded, and then showed no error |
+| Part 3 | b96806ba | 8133 | 126 | 227,815 | **Failed,** in one spell, which is traced below. Its limit held, from 1,024 to 890 |
+| Part 5 | b96806ba | 8135 | 21 | 109,373 | **No verdict.** It had no violation, but the six labs grew by 16%, where 15% is allowed |
+| From the real 0.4.0 | e8c0a13a | 8141 | 34 | 10,841 | Passed. All 3,966 were good |
+| The same, `--mishaps` | e8c0a13a | 8142 | 26 | 11,116 | Passed, with 207 verdicts that rest on timing |
+| The same, `--records` | e8c0a13a | 8144 | 36 | 36,505 | Passed, with 452 of those. All 3,019 were good |
+| `--replicates` | e8c0a13a | 8143 | 86 | 11,042 | Passed, with 282 of those |
+| `--short` | e8c0a13a | 8145 | 115 | 21,898 | Passed |
+
+The runs of e8c0a13a shared their cores with each other and with other work. Their verdicts of timing were not traced further. Parts 4 and 6 are not among these runs.
+
+**Part 3.** Two nodes of a lab of three could send and not hear, for 13 s. One of them took a change of policy, got it noted in the directory, and answered 202. The third node then knew that it lacked a change, and answered nobody for 7 s.
+That is [W230](bugs/W230-node-without-peers-ignores-a-noted-block.md)'s fix at work, which the contract allows. The check's rule is older, and owes every lab that has one node without a fault. It is unchanged, so any part can fail in this way.
+In the same spell the lab was `stalled` twice as the fault began, and `overloaded` four times as it ended. Those six are real, and of the kind of K52.
