@@ -172,6 +172,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | Records of runs | |
 |---|---|
 | [results-0.3.md](results-0.3.md) | The wait and the highest rate of 0.3, beside 0.2.0; a starved machine; a lost region among 2,000 labs |
+| [results-0.5.md](results-0.5.md) | The peaks and the waits of 0.5, beside 0.4.0; bars by themselves |
 | [leads-after-0.3.md](leads-after-0.3.md) | The testers' leads after 0.3.0: which were bugs, which held, and which nobody has tried |
 | [results-0.2.md](results-0.2.md) | The results page as it stood for 0.2 |
 | [results-0.1.md](results-0.1.md) | Version 0.1 against each of its goals |

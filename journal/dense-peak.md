@@ -5,7 +5,7 @@
 With 128 labs at full density we wanted 1.5 times the peak of 0.4.0, and [had about 1.2](families.md#in-a-mesh). There were two leads.
 Gateways refused batches while none was late, so admission might set the limit. And real frames are far smaller than those on which the kernel was tuned, so a fixed cost for each might dominate.
 
-**Nothing here made the mesh quicker.** The second lead is ruled out, and the first is only partly traced.
+**Nothing here made the mesh quicker,** and [the release's own runs](results-0.5.md) gave only 1.07. The second lead is ruled out, and the first is only partly traced.
 
 ## Where the time goes
 
