@@ -80,3 +80,36 @@ The runs of e8c0a13a shared their cores with each other and with other work. The
 **Part 3.** Two nodes of a lab of three could send and not hear, for 13 s. One of them took a change of policy, got it noted in the directory, and answered 202. The third node then knew that it lacked a change, and answered nobody for 7 s.
 That is [W230](bugs/W230-node-without-peers-ignores-a-noted-block.md)'s fix at work, which the contract allows. The check's rule is older, and owes every lab that has one node without a fault. It is unchanged, so any part can fail in this way.
 In the same spell the lab was `stalled` twice as the fault began, and `overloaded` four times as it ended. Those six are real, and of the kind of K52.
+
+## The probes that CI leaves out
+
+**`.ci/rest` has not run as one command, nor on idle cores.** By its recorded costs it needs about an hour of 32 cores. Its probes ran twice without their controls, which have not run.
+
+| Pass | Commit | Cores | Result |
+|---|---|---|---|
+| The first, 219 runs | 141b03b0 | Four probes on four cores, beside builds | 14 did not give their usual verdict |
+| The second, 223 runs | b96806ba | Two on four, beside simulations at the lowest priority | 4 did not |
+
+| Probe | What we found |
+|---|---|
+| `half_done_replacements_are_upgraded` | A real bug, W487, which is fixed |
+| `directory_restart_stops_a_lab_on_a_thin_line` | A real regression since 0.4.0. [S42](bugs/S42-directory-restart-stops-a-lab-on-a-thin-line.md) is open again |
+| `new_leader_forgets_clean_stops` | It fails now and then, also on 0.4.0. [K92](bugs/K92-new-leader-forgets-clean-stops.md) is open again |
+| `old_mesh_is_upgraded`, `snapshot_stalls_directory_with_one_down`, `nodes_of_a_dropped_release_are_refused` | They had not followed a change, and are [mended](changed-tests.md#before-the-release-of-050) |
+| Two probes of old data, and one run of `old_mesh_is_upgraded` | Their earlier binaries had not been built yet |
+| `listing_deposits_stalls_lab` | Its control had a stall in the first pass, and again on cores of its own. It passed in the second |
+| `congested_region_sets_everybodys_wait`, `woken_leaf_calls_idle_labs_overloaded` | They failed in the first pass, and passed alone and in the second |
+| `gateway_short_of_cpu_collapses`, `far_labs_are_late_after_a_blackout` | They failed in both passes, and passed alone after each |
+| `whole_runs_end_complete_beside_a_person`, `suspended_gateway_answers_late` | The first failed in the second pass, and the other was not staged there. Alone, they passed two and three times |
+
+So a probe that is left out of CI rots within days, and hid two real faults here. Run them after each large change, crowded if need be: over nine in ten give their verdict even so.
+
+## CI and installing
+
+| Run of `.ci/run` | Result |
+|---|---|
+| 141b03b0, from a fresh clone, beside other builds | **Failed** in 1,032 s. A property test met a new case that it judged wrongly. K14's probe failed and S12's was not staged, and neither did so again in 96 and 12 repeats |
+| b96806ba | **Failed** in 670 s, by three changes of that day: a circle of imports, a test's wrong path, and W485's new 428 in the first release's folder |
+
+The command and the package were installed from CI's wheel and from a local git URL, and gave the same hits after the clone had been moved away. The README's demo ran in a clean clone.
+The wheel for glibc 2.28 was not built. Every flag and metric that 0.4.0 documents is still there, but its guides' examples were not run again. The audit and `switch-off-rules` did not run.
