@@ -25,12 +25,74 @@ A schedule takes 15 ms of a busy core when it is optimised, and 18 ms in the dev
 | 12,000 during W334's fix, from 12,032,000 | Nothing |
 | The usual seeds of the plan with notices | A node that was still checking a new era wrote no tip, blamed its disk, and gave a receipt. The lab's tips were then distrusted for good. It now waits for that check |
 
-**A million have not been run on the present code.** None of the last 84,000 lost, revived or doubled a spectrum, but about one in 17,000 found some fault. So expect a million to find more. This runs 100,000 of each of ten plans:
+## The runs of 0.5.0
+
+A build with `--release`, `target-cpu=native`, assertions and overflow checks takes 11 to 13 ms for a schedule, on an AMD EPYC of family 26. Chunks of 500 seeds went round the plans, of which there were eleven, and twelve from W487 on. No seed was used twice. Each row has all that ran on that code.
+
+| Code | First seed | Schedules | Failed |
+|---|---|---|---|
+| 141b03b0 | 30,000,000 | 353,000 | [W480](bugs/W480-notice-outruns-a-replacement.md), [W481](bugs/W481-late-tip-needs-an-operator.md), [W483](bugs/W483-upload-is-numbered-unjudged.md), [W484](bugs/W484-lab-is-confirmed-before-its-loss.md) and [W485](bugs/W485-bare-number-of-a-false-record.md), once each |
+| With their fixes | 31,000,000 | 22,000 | |
+| With a stricter check of departures | 32,000,000 | 65,000 | 32,057,568: the model of the index lacked G18's fix |
+| With that mended | 33,000,000 | 60,000 | [W488](bugs/W488-lost-retirement-doubles-a-run.md). 33,054,371: the simulated operator adopted what the API asks about |
+| With the fixes of W487 and W488 | 34,000,000 | 19,000 | |
+| With stricter checks of pins and links | 35,000,000 | 24,500 | |
+| 9c1d1c9b | 36,000,000 | 96,500 | [W491](bugs/W491-withdrawal-leaves-its-predecessor.md) |
+| With W489's fix | 37,000,000 | 68,000 | [W490](bugs/W490-failed-correction-hides-a-confirmed-one.md) |
+| With those of W490 and W491 | 38,000,000 | 23,000 | |
+| With the operator mended | 39,000,000 | 27,000 | [W492](bugs/W492-restoration-withdraws-without-publishing.md) |
+| The same, on the frozen code | 40,000,000 | 27,000 | [W493](bugs/W493-record-travels-without-its-context.md) |
+| With W492's fix | 41,000,000 | 11,000 | |
+| 5e46a4e6 | 42,000,000 | 171,500 | [W494](bugs/W494-interrupted-withdrawal-passes-for-a-replacement.md) |
+| **e8c0a13a, the last change of the lab** | 43,000,000 | **693,000** | **Seven, below** |
+
+| Seed at e8c0a13a | Plan | What it is |
+|---|---|---|
+| 43,077,691 | `begin_alike` | **A withdrawn run came back in silence** ([W495](bugs/W495-abandoned-disks-revive-a-run-in-silence.md), open) |
+| 43,074,429 | `no_confirmed_context` | A lab stayed out of the answers ([W496](bugs/W496-lab-stays-behind-a-lost-file.md), open) |
+| 43,018,114 | `labs_keep` | A node did not hear of a record (W497, open) |
+| 43,632,058 | `no_confirmed_context` | A spare copy of a context stayed unreadable ([W498](bugs/W498-context-is-not-sealed-again.md), open) |
+| 43,101,593 | `begin_alike` | A set-aside file outlasted its run's withdrawal, since a restore had lost the record that it was to replace. That is [an inherent limit](../docs/reference/inherent-limits.md#restores), which the checker lets pass only after a lost disk |
+| 43,034,323 | `no_run_loses` | The nodes rightly lacked a lost correction. The simulated operator took a half-done one with the same counter for a copy, and did not give it again |
+| 43,399,628 | `by_notices` | The only upload of a file that got a receipt gave no context, and the receipt said so. The checker expects one of the earlier uploads' |
+
+We left the checker as it is for the last three. All seven also fail on the code with W489's fix, so none comes from a later one. **So the aim of a million schedules that lose, revive and double nothing is missed.** About one in 80,000 fails, where it was one in 17,000, and nearly each in a way of its own. Expect another million to find more.
+
+Every seed that had failed on earlier code passes at e8c0a13a. That proves little, since most changes of the lab or of `search` give a seed another schedule. Each fix but W482's therefore has a scene or a plan, which we saw fail without it.
+
+Two bugs came from elsewhere. A probe found [W487](bugs/W487-marks-confuse-alike-digests.md), which no schedule could reach, since all their digests were hashes. [W489](bugs/W489-half-made-withdrawal-stays-searched.md) showed while an unrelated bug was planted, so read what a plant is caught by.
+
+This runs 100,000 of each plan:
 
 ```sh
-SEEDS=20000000..20100000 THREADS=3 KEEP_GOING=1 cargo test -p spectramesh-lab --test simulation -- \
-    they_do_so no_confirmed no_run_loses no_scan_is labs_keep
+SEEDS=50000000..50100000 THREADS=3 KEEP_GOING=1 cargo test -p spectramesh-lab --test simulation -- \
+    they_do_so no_confirmed no_run_loses no_scan_is labs_keep gateways_cover
 ```
+
+## The planted bugs
+
+`scripts/plant-bugs` has 89 bugs, and ran in parts. A plant in the lab takes 15 s on four cores, and one that needs the command takes many minutes. We cut each random run to its first 10,000 seeds, so a miss below might have been caught by the script's 300,000.
+
+| Code | Plants | Result |
+|---|---|---|
+| 1b6982cc | The first ten, and three of the lab's | All caught |
+| 1d9d6957 | The 57 of the lab and its readings | 53 caught, and **four missed** |
+| Just after 9c1d1c9b | The nine of the bars | All caught |
+| 5e46a4e6 | The four that were missed, and six for the new fixes | All caught |
+| e8c0a13a | The one for W494, planted by hand | Caught |
+
+**Six plants that need the command or the lab's search jobs have not run:** a stale view, a gateway that believes a restored directory, a withdrawal that stays in the index, coverage after running out of time, and the two of hostile labs. The plant of a replacement that inherits only once was caught, and has not run since its line changed.
+
+| Missed | What catches it now |
+|---|---|
+| Before 0.4.0: a lab that is confirmed after it has left | The checker forbids any restoration by a node that has left. Seed 18 fails |
+| Before 0.4.0: a peer that has just started and stands in for the third node | A scene |
+| A commit of a closed link | The checker looks at the link of each new record. Seed 2 fails |
+| A node that answers a pin of other files | A scene. The checker also holds each answer to its pin's hash now, where any history of that length used to do |
+| An outline of an earlier era | The same scene |
+| A lab that names a retirement before it has indexed the replacement | A unit test |
+
+"An epoch that no second node has" was counted as caught, but its seed failed by W489. Planted again at e8c0a13a, it passed every scene, and as many schedules as ran in 100 s. **So it counts as missed.**
 
 ## What only real processes found
 
