@@ -77,3 +77,21 @@ After each dense ladder of 0.5.0, the same mesh ran 90 batches a second for 7 s,
 
 **Bars save the labs 4 to 14% of their CPU,** and 11% in the median pair. In the ladders, where batches may be hurried, labs took 0.175 to 0.197 cores for each batch a second in the steps that passed. Here they took 0.176 to 0.186.
 So hurrying may take back some of that gain, but the difference is within the noise.
+
+## Beside the first working version
+
+**0.5.0 carries 7.3 times the rate of [the baseline](baseline.md),** 031e187, among 200 labs of 100,000 with batches of 100 on average. They took turns on a virtual Zen 3 of 32 cores, with steps of 6 s. None of the 100 spectra checked in each run was wrong.
+Version 0.1 had [7.3 to 8.1](performance-0.1.md#against-the-baseline) in longer runs, so this shape has gained nothing since. Only 0.5.0's labs were guarded.
+
+```sh
+scripts/find_peak.py BINARY mesh --seconds 6 --check 100 --mesh "--labs 200 --spectra-per-lab 100000 --seed 90531 $G" --first-rate 400
+```
+
+| | Each rate, and the percentage of good batches | The median wait at the peak, ms |
+|---|---|---|
+| The baseline | 62: 0; 66: 0; **58**: 100 | 409 |
+| 0.5.0 | 520: 44.3; 556: 78.8; 486: 74.7; 454: 66.6; **424**: 99.9 | 657 |
+| The baseline | 54: 100; **58**: 100; 62: 0; 66: 0 | 413 |
+| 0.5.0 | 396: 100; **424**: 100; 454: 72.3; 485: 78.8 | 637 |
+| The baseline | 54: 100; **58**: 100; 62: 0; 66: 0 | 405 |
+| 0.5.0 | 396: 100; 424: 100; **454**: 100; 485: 65.5; 519: 72.0 | 676 |
