@@ -68,7 +68,7 @@ The 90 are a random sample of 509: 70 of those written after 0.3.0, and 20 of th
 - **By the longest chain it is about 11 minutes.** The release binary takes 4 minutes on idle cores, and the short check then takes 6 to 8.
 - **The scheduler, replayed with the recorded costs and that estimate, takes 847 to 882 s.** No test can begin in the first 4 minutes, and the tests then hold their places for 560 s.
 
-The one run on idle cores took 754 s. Three passing runs in a row have not been made, nor one without real data. The next gains are a cheaper judgement in the short check, and a shorter chain of crates.
+Fresh clones took 754 to 851 s on idle cores, and [the closing checks](closing-checks-0.5.md#ci-and-installing) have the later runs. The next gains are a cheaper judgement in the short check, and a shorter chain of crates.
 The 135 probes under `[timed]` stay out, since each needs four cores alone, and together they need over 13 minutes of the whole machine.
 
 ## The probes that CI left out

@@ -110,6 +110,7 @@ So a probe that is left out of CI rots within days, and hid two real faults here
 |---|---|
 | 141b03b0, from a fresh clone, beside other builds | **Failed** in 1,032 s. A property test met a new case that it judged wrongly. K14's probe failed and S12's was not staged, and neither did so again in 96 and 12 repeats |
 | b96806ba | **Failed** in 670 s, by three changes of that day: a circle of imports, a test's wrong path, and W485's new 428 in the first release's folder |
+| bdbabc41, which has the final code, from a fresh clone and without real data | Passed in 851 s. 20 probes were left out aloud |
 
 The command and the package were installed from CI's wheel and from a local git URL, and gave the same hits after the clone had been moved away. The README's demo ran in a clean clone.
 The wheel for glibc 2.28 was not built. Every flag and metric that 0.4.0 documents is still there, but its guides' examples were not run again. The audit and `switch-off-rules` did not run.
