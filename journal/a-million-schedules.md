@@ -111,3 +111,14 @@ SEEDS=50000000..50100000 THREADS=3 KEEP_GOING=1 cargo test -p spectramesh-lab --
 | A set-aside file whose predecessor's record was lost with a disk | The same |
 | Receipts beyond a replacement whose file is lost, if the tips went back too or the lab reports it | The same, as a loss that nobody saw |
 | After a restore, a run that is searched again although a withdrawal had hidden it | That withdrawal was never confirmed. A confirmed one is checked |
+
+## Four failures that are not explained
+
+The run at e8c0a13a went on from 693,000 schedules to 998,000, and four more failed. They are traced only in part, and have no page among the bugs yet. `SEEDS=N TRACE=1 cargo test -p spectramesh-lab --test simulation FILTER` prints one.
+
+| Seed | Filter | The checker says | What we saw |
+|---|---|---|---|
+| 43764513 | `several_readings` | A recorded deposit is on no disk | **It may be a loss.** A published deposit is listed as lost after several restores, though no disk was lost. We saw no receipt for it |
+| 43820378 | `no_run_loses` | A context is lost | **It may be a wrong answer.** After the directory and the disks went back twice, a file was numbered again with an empty context |
+| 43694931 | `no_scan_is_saved_again_unasked` | A scan is live twice unasked | Probably an allowed adoption, which the checker blames on an upload under way |
+| 43908723 | `several_readings` | An ordinary restore needs an operator | Not traced |
