@@ -96,3 +96,13 @@ Halfway through a last step at a mean of 50, a lab and four nodes were killed. T
 
 - **One machine in eight loses half of its time,** and the mesh then carries what that machine can, at a quarter to a third of its cores. Among 256 there is always such a machine. The target at a mean of 200 then allows a lab about 3 µs a query, and [a search that finds nothing](families.md) takes half of 0.4.0's time.
 - **That machine is never full.** It idles for 11 to 17% of the time in every step that fails, while the gateways refuse. And machines that never sleep lose next to nothing. So fewer sleeps, as with one pool of threads for all labs of a machine, are the next thing to try. No simulation of ours can judge that, since none reproduces the link between sleep and stolen time.
+
+## The full size, with 0.5.0
+
+Eight machines leave three questions that only 256 can answer.
+
+1. A floor stood in for the thresholds and bars of 2,000 labs. What does a query cost with the real ones?
+2. Eight machines have one regional each and no wide tree. Where does a batch spend its second among 2,000 labs, and how long is the tail from nine tenths of them to the last?
+3. Which load do 256 machines carry at 99%, and why are the last ones last?
+
+We expect the target to be missed, so this is a run to measure and not to pass. We expect 7 µs a query, 99% good at a mean of 25 and perhaps 50, and under half at 150 and 200.
