@@ -20,7 +20,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T2, T11, T14 | [Some faults were never tried, and a checker misses a planted bug](T2-some-faults-were-never-tried.md) |
-| W495 | [Disks of an abandoned history can bring a withdrawn run back, and the lab does not say so](W495-abandoned-disks-revive-a-run-in-silence.md) |
 | W496, W497 | [A lone node that has lost an unpublished file can stay behind](W496-lab-stays-behind-a-lost-file.md) |
 | W498 | [After a node has lost its keys, the directory can keep a context that nobody can open](W498-context-is-not-sealed-again.md) |
 | W486 | [A deposit that comes back from a lost history can wait for its curator needlessly](W486-displaced-file-waits-needlessly.md) |

@@ -6,6 +6,8 @@ A run was replaced, a restore lost that, and the curator withdrew the run. Then 
 
 ## Fix
 
+[W495](W495-abandoned-disks-revive-a-run-in-silence.md) has since replaced the next two rules by one.
+
 The tip now also names the deposits whose whole run was withdrawn. If the ledger has forgotten that, and has a live replacement, the lab reports the removal of that as lost. It is `damaged` until the curator withdraws it, or accepts the loss.
 
 If a tip of the first history comes back too, it calls the replacement published, and so shields it from its ended link. The lab reports that in the same way (`lab/machine/chain_losses.rs`).

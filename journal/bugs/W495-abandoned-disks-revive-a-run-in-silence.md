@@ -1,25 +1,38 @@
-# W495: Disks of an abandoned history can bring a withdrawn run back, and the lab does not say so
+# W495: Disks of an abandoned history brought a withdrawn run back, and the lab did not say so
 
-It is open. Seed 43,077,691 of the plan with alike digests shows it at e8c0a13a.
+Seed 43,077,691 of the plan with alike digests found it at e8c0a13a.
 
-## How it shows
+## How it showed
 
 1. A run is withdrawn, and then revived. The lab's disks are copied.
 2. The directory and all those disks go back to before the withdrawal. The curator withdraws the run again, and that is confirmed.
-3. The directory goes back once more, and the lab starts on the copies of step 1.
+3. The lab starts on the copies of step 1.
 
-The revival is searched, and the lab is not `damaged`, although its tip is from step 2.
+The revival was searched, and the lab was not `damaged`.
 
 ## Cause
 
-The second withdrawal is lost with the directory and every disk, so it can only be reported. A node does report a replacement beyond its tip whose run the tip calls withdrawn, but only if the ledger has forgotten that withdrawal (`lab/machine/loss_reporter.rs`).
-Here both histories have one, with the same marks. So the ledger looks like that of a node which crashed just after an ordinary revival.
+Both withdrawals closed and ended the same links, so they left the same marks. The revival had the next link, and looked like one that followed the second withdrawal.
 
-## What would mend it
+## Options
 
-The tip could name its era. A ledger that has records beyond its tip, and no agreement as late as that era, is from an abandoned history. It was found too late to change what a tip holds in 0.5.0.
-Until then, look at `lab deposits` after you have started a lab on disks that had been given up.
+| Option | Why not |
+|---|---|
+| The tip names its era, and a ledger with no agreement as late is suspect | It was the first proposal. It fails if the tips come back too, although the directory still has the withdrawal. A node also notes an agreement before it reports, so a crash in between hides the loss |
+| The revival's link names the withdrawals that it follows | A link has 15 bits for that, and two nodes that know different withdrawals would not close each other's link |
+| The node withdraws such a revival by itself | It may have a receipt, and nothing tells which history the curator means |
+
+## Fix
+
+Each withdrawal leaves a mark of its own, made of its link and its era. It stands once that link is ended. A replacement first *overrides* the withdrawals of its run that its node knows, with a second mark, which is on two nodes and in the directory before the record is sent.
+So a live reading behind a withdrawal that still stands is from another history. The lab reports its removal as lost, before the directory gets it or is confirmed with it (`lab/machine/chains/withdrawals.rs`). No node adopts such a file by itself.
+
+The tip keeps the standing withdrawals, and gives them back to the ledger at the start. That replaces both rules of [W242](W242-abandoned-disks-revive-a-run.md).
+A replacement in a run that was once withdrawn takes one more confirmation. No other deposit does.
+
+Withdrawals by 0.4.0 have no such mark. They call off only the replacements whose links they have ended.
 
 ## Tests
 
-There is no scene yet. `SEEDS=43077691 cargo test -p spectramesh-lab --test simulation begin_alike` fails, until a change gives that seed another schedule.
+`nor_does_a_revival_that_follows_the_withdrawal_of_another_history` brings back the disks with the directory, the disks alone, whole machines, and the first history's directory.
+The new plan `they_do_so_too_if_abandoned_histories_come_back` moves whole labs between their histories.

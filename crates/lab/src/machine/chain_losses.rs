@@ -3,7 +3,7 @@
 //!
 //! - A withdrawal has outlasted the record of the replacement that caused it, since a ledger was damaged
 //!   or gave up its numbers. The run would have no reading.
-//! - One history has published a replacement, and another has withdrawn its run. Both may have been
+//! - One history has replaced or revived a run, and another has withdrawn it. Both may have been
 //!   confirmed, and nothing tells which was the later.
 
 use directory::{DepositPage, Losses, Sighting};
@@ -12,9 +12,14 @@ use super::inventory::Inventory;
 use super::marks::{Mark, run_link};
 
 pub fn has_any(inventory: &Inventory, page: &DepositPage) -> bool {
-    let chains = inventory.chains();
-    chains.replaced_by_nothing().next().is_some()
-        || chains.published_despite_withdrawal(page.published).next().is_some()
+    inventory.chains().replaced_by_nothing().next().is_some()
+        || revived(inventory, page).next().is_some()
+}
+
+/// A confirmed directory's own records were looked at when it got them.
+fn revived(inventory: &Inventory, page: &DepositPage) -> impl Iterator<Item = Sighting> {
+    let after = if page.is_confirmed { page.count } else { 0 };
+    inventory.chains().live_despite_withdrawal(after).map(Sighting::Removal)
 }
 
 /// One that the directory must still hear of in this era. Once it has, a run without a reading counts
@@ -24,10 +29,8 @@ pub fn unreported(
     losses: &Losses,
     page: &DepositPage,
 ) -> Option<Sighting> {
-    let reported = || {
-        let all = losses.open().chain(losses.closed());
-        all.filter(|loss| loss.era == page.era).map(|loss| loss.what)
-    };
+    let known = || losses.open().chain(losses.closed());
+    let reported = || known().filter(|loss| loss.era == page.era).map(|loss| loss.what);
     let count = inventory.ledger().count();
     for old in Vec::from_iter(inventory.chains().replaced_by_nothing()) {
         if !reported().any(|it| matches!(it, Sighting::Deposits(it) if it.deposits > count)) {
@@ -35,6 +38,5 @@ pub fn unreported(
         }
         inventory.ledger_mut().mark(Mark::Closed(run_link(&old)));
     }
-    let revived = inventory.chains().published_despite_withdrawal(page.published);
-    revived.map(Sighting::Removal).find(|&lost| reported().all(|it| it != lost))
+    revived(inventory, page).find(|&lost| known().all(|it| it.what != lost))
 }

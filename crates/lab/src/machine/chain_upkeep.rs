@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use directory::{RecordedDeposit, replacement_link};
+use directory::{Era, RecordedDeposit, replacement_link};
 use spectra::{ShortDigest, shorten};
 
 use super::chains::{is_link_to, link_of};
@@ -84,7 +84,8 @@ impl ChainUpkeep {
                 continue;
             }
             if !chains.is_closed(run_link(&digest)) {
-                close_run(&[digest], inventory);
+                // The nodes may hear of it in several eras, and must leave the same marks.
+                close_run(&[digest], Era::default(), inventory);
             }
             self.to_end.extend(links_to_end(&[digest], inventory));
         }

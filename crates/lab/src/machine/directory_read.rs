@@ -173,9 +173,17 @@ pub fn adopt_doubted(page: &mut DepositPage, inventory: &mut Inventory, turn: &m
 }
 
 /// A deposed leader of release 0.2 may have published a file under a number that another's receipt
-/// has. Only a ledger or a `tip` can show that, so a number which none has names no such deposit.
+/// has. Only a ledger or a `tip` can show that, so a number for which none has that file names no such
+/// deposit.
 pub fn doubt_unwitnessed(page: &DepositPage, tip: Option<History>, ledger: &mut Ledger) {
-    let witnessed = ledger.count().max(tip.unwrap_or_default().deposits);
+    let is_borne_out = |tip: &History| {
+        let agreed = agreed_count(page);
+        let doubted = page.deposits.iter().take_while(|it| it.number <= tip.deposits);
+        let base = ledger.running_hash_at(agreed).expect("the ledger has the agreed records");
+        let hash = doubted.fold(base, |hash, it| extend_running_hash(&hash, &it.digest));
+        History::shorten(&hash) == tip.hash
+    };
+    let witnessed = ledger.count().max(tip.filter(is_borne_out).unwrap_or_default().deposits);
     let unwitnessed = witnessed + 1..=page.published;
     let mut old = page.deposits.iter().filter(|it| !it.reading.provenance.revision.has_digests());
     if let Some(first) = old.find(|it| unwitnessed.contains(&it.number)) {

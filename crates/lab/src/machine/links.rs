@@ -1,17 +1,22 @@
 //! Closing and ending the links of a [chain](super::chains).
 
+use directory::Era;
 use library::Digest;
 use spectra::{ShortDigest, shorten};
 
+use super::chains::RunWithdrawal;
 use super::inventory::Inventory;
 use super::marks::{Mark, run_link};
 
 /// Calls off the replacements of these files that are under way, also at a node of 0.4.0.
-pub fn close_run(files: &[Digest], inventory: &mut Inventory) {
+pub fn close_run(files: &[Digest], era: Era, inventory: &mut Inventory) {
     for &digest in files {
         let chains = inventory.chains();
         let earlier = Some(shorten(&digest)).filter(|&it| chains.user_of(it).is_none());
         let open = [false, true].map(|revives| chains.links_to(digest, revives).last());
+        if let [_, Some(revival)] = open {
+            inventory.ledger_mut().mark(Mark::Withdrawal(RunWithdrawal::new(revival, era)));
+        }
         for link in open.into_iter().flatten().chain(earlier).chain([run_link(&digest)]) {
             inventory.ledger_mut().mark(Mark::Closed(link));
         }

@@ -5,16 +5,13 @@
 //! - The node started without a whole ledger, beside a directory that may be a backup. It cannot tell
 //!   whether its files without a number have had receipts, so they count as lost deposits.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
 use directory::{ContextVersion, DirectoryError, Sighting};
 use library::Digest;
-use spectra::History;
 
 use super::inventory::Inventory;
 use super::ledger::Ledger;
-use super::marks::run_link;
 use super::protocol::{Action, Tip};
 use super::sync_message::SyncMessage;
 use super::turn::{RETRY, Turn};
@@ -36,8 +33,6 @@ pub struct LossReporter {
     /// What has yet to be found in the ledger, or reported.
     seen: Vec<Sighting>,
     corrections: Vec<(Digest, ContextVersion)>,
-    /// The tip's deposits, and the withdrawn runs among them that have yet to be looked at.
-    closed: (History, Vec<u32>),
     /// The latest that was [suspected](Self::suspect).
     suspected: Option<Sighting>,
     is_calling: bool,
@@ -62,7 +57,6 @@ impl LossReporter {
             found: lacks_ledger.then(|| files.to_vec()),
             seen: tip.into_iter().flat_map(Tip::sightings).collect(),
             corrections: tip.map(|it| it.corrections.clone()).unwrap_or_default(),
-            closed: tip.map(|it| (it.published, it.closed.clone())).unwrap_or_default(),
             suspected: None,
             is_calling: false,
             retry_at: None,
@@ -70,7 +64,7 @@ impl LossReporter {
     }
 
     pub fn has_reported(&self) -> bool {
-        self.found.is_none() && self.seen.is_empty() && self.closed.1.is_empty()
+        self.found.is_none() && self.seen.is_empty()
     }
 
     /// Has it reported too. Says no, once, if that has been done.
@@ -94,24 +88,11 @@ impl LossReporter {
         self.found.iter().flatten().filter(|it| set_aside.contains(*it)).count() as u32
     }
 
-    /// The replacements that are live although the tip calls their run withdrawn. They are from a
-    /// history that was given up, and has come back with all the disks.
-    fn revived(&self, inventory: &Inventory) -> impl Iterator<Item = Sighting> {
-        let ((history, closed), ledger) = (&self.closed, inventory.ledger());
-        let (chains, is_own) =
-            (inventory.chains(), ledger.history_at(history.deposits) == Some(*history));
-        let closed = closed.iter().filter(move |_| is_own).filter_map(|&it| ledger.record(it));
-        let forgotten = closed.filter(move |it| !chains.is_closed(run_link(&it.digest)));
-        let heirs = forgotten.filter_map(move |it| chains.heir(it.digest)).map(|it| it.number);
-        heirs.filter(|&it| it > history.deposits).map(Sighting::Removal)
-    }
-
     /// Whether the node would report something now. No peer may then confirm the lab.
     pub fn suspects_a_loss(&self, inventory: &Inventory) -> bool {
         let (ledger, contexts) = (inventory.ledger(), inventory.ledger().contexts());
         self.unexplained(inventory) > 0
             || self.seen.iter().any(|it| lacks(ledger, *it))
-            || self.revived(inventory).next().is_some()
             || self.corrections.iter().any(|(digest, version)| {
                 !ledger.is_withdrawn(digest) && contexts.known(digest) < Some(*version)
             })
@@ -140,8 +121,6 @@ impl LossReporter {
         if self.found.take().is_some() && progress.has_found_unconfirmed && files > 0 {
             self.seen.insert(0, Sighting::of_count(inventory.ledger().count() + files));
         }
-        self.seen.extend(BTreeSet::from_iter(self.revived(inventory)));
-        self.closed.1.clear();
         self.seen.retain(|it| lacks(inventory.ledger(), *it));
         if !self.seen.is_empty() {
             self.is_calling = true;

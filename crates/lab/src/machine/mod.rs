@@ -85,7 +85,7 @@ use search::{Decisions, Lease, PolicyVersion};
 use spectra::{Provenance, ShortDigest};
 
 pub use self::agreements::Agreement;
-pub use self::chains::successor;
+pub use self::chains::{RunWithdrawal, successor};
 pub use self::contexts::{ListedContext, VersionedContext};
 use self::directory_reconciler::DirectoryReconciler;
 pub use self::dispute::name_of_side;
@@ -149,6 +149,7 @@ impl LabMachine {
         lost_contexts::recall(&mut ledger);
         let published = boot.tip.as_ref().map(|tip| tip.published);
         ledger.note_tip(published);
+        boot.tip.iter().flat_map(|tip| &tip.standing).for_each(|it| it.give_back(&mut ledger));
         let mut services = Services {
             loss_reporter: LossReporter::new(&ledger, &boot.files, boot.tip.as_ref(), boot.peers),
             inventory: Inventory::new(ledger, boot.files, boot.index),

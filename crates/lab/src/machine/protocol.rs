@@ -10,6 +10,7 @@ use search::{CatchUpHint, Decisions, PolicyEdit};
 use serde::{Deserialize, Serialize};
 use spectra::{History, Provenance};
 
+use super::chains::RunWithdrawal;
 use super::contexts::VersionedContext;
 use super::ledger::Fact;
 use super::refusal::Refusal;
@@ -296,9 +297,9 @@ pub struct RecordTerms {
 pub struct Tip {
     pub published: History,
     pub withdrawn: Vec<u32>,
-    /// Those of them whose whole run was withdrawn.
+    /// The withdrawals of whole runs that no replacement has overridden.
     #[serde(default)]
-    pub closed: Vec<u32>,
+    pub standing: Vec<RunWithdrawal>,
     /// The latest that this node has confirmed of each deposit.
     pub corrections: Vec<(Digest, ContextVersion)>,
 }

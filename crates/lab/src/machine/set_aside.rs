@@ -67,7 +67,10 @@ impl SetAsideReview {
             let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
             let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
             let is_displaced = inventory.ledger().marks().has(Mark::Displaced(name_of(&digest)));
-            let is_free = link.is_none_or(|it| chains.admit(digest, it, true).is_ok());
+            let is_free = link.is_none_or(|it| {
+                chains.admit(digest, it, true).is_ok()
+                    && !chains.would_defy_a_withdrawal(digest, it)
+            });
             let closed = link.filter(|&it| chains.is_closed(it));
             let skipped = link.and_then(|it| chains.skipped_by(digest, it));
             if is_displaced && is_free && inventory.unnumbered.offer_for_adoption(digest) {

@@ -12,8 +12,9 @@ use directory::ContextVersion;
 use library::Digest;
 use spectra::History;
 
+use super::chains::RunWithdrawal;
 use super::ledger::Ledger;
-use super::marks::{Mark, run_link};
+use super::marks::Mark;
 use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
 use super::turn::Turn;
@@ -93,14 +94,10 @@ impl TipKeeper {
                 && ledger.record(*number).is_some_and(|it| ledger.is_withdrawn(&it.digest))
         };
         let withdrawn = Vec::from_iter(ledger.retired().iter().copied().filter(is_withdrawn));
-        let is_closed = |number: &u32| {
-            let link = ledger.record(*number).map(|it| run_link(&it.digest));
-            link.is_some_and(|it| ledger.marks().has_exactly(Mark::Ended(it)))
-        };
         let tip = Tip {
             published,
-            closed: withdrawn.iter().copied().filter(is_closed).collect(),
             withdrawn,
+            standing: RunWithdrawal::standing(ledger).collect(),
             corrections: self.corrections.iter().map(|(digest, it)| (*digest, *it)).collect(),
         };
         self.writes.begin();

@@ -86,6 +86,33 @@ impl World {
         }
     }
 
+    /// Whole labs go back and forth between their histories, and work on in each.
+    pub fn plan_abandoned_histories(&mut self, length: Duration) {
+        for _ in 0..self.random.random_range(2..5) {
+            let times = [(); 3].map(|()| length.mul_f64(self.random.random()));
+            self.after(times[0], Host::Outside, World::back_up);
+            self.after(times[1], Host::Outside, |world| world.accept_losses(0));
+            self.after(times[2], Host::Outside, |world| {
+                let age = world.random.random_range(0..world.nodes[0].backups.len());
+                trace!(world, "fault: lab 0 goes back by {age} backups");
+                let disk_of = |&it: &NodeId| world.nodes[it].backups.iter().nth_back(age).cloned();
+                let disks = Vec::from_iter(world.labs[0].iter().filter_map(disk_of));
+                let directory = world.directory.backups.len();
+                world.back_up();
+                for (node, disk) in disks.into_iter().enumerate() {
+                    world.put_disk(node, disk);
+                }
+                if world.random.random_bool(0.7) {
+                    world.directory.restore(directory.saturating_sub(1 + age).max(1));
+                    (0..world.labs.len()).for_each(|lab| world.drop_lost_promises(lab));
+                    world.directory.begin_era();
+                    world.give_back_retirements();
+                }
+                world.labs[0].clone().into_iter().for_each(|node| world.start_node(node));
+            });
+        }
+    }
+
     /// Ends every fault. The administrator adds again any lab that the directory has forgotten.
     pub fn heal(&mut self) {
         trace!(self, "the faults end");

@@ -255,6 +255,18 @@ fn no_run_loses_its_last_reading_in_silence() {
 }
 
 #[test]
+fn they_do_so_too_if_abandoned_histories_come_back() {
+    let total = run_all(|seed| {
+        let plan = |world: &mut World, length| {
+            world.plan_chains(length);
+            world.plan_abandoned_histories(length);
+        };
+        run_with(seed, plan).tally
+    });
+    assert!(seeds() != USUAL_SEEDS || total.get("revivals") > Some(&100));
+}
+
+#[test]
 fn no_scan_is_saved_again_unasked() {
     let total = run_all(|seed| run_with(seed, World::plan_copies).tally);
     for what in [

@@ -179,6 +179,24 @@ fn a_number_that_only_a_backup_of_release_0_2_knows_withdraws_nothing_without_it
     }
 }
 
+/// The second restore loses the report of what the tip had.
+#[test]
+fn a_tip_with_other_files_is_no_witness_of_such_a_number() {
+    let mut world = lab_of(1);
+    let (empty, mut tail) = (world.copy_disks(), world.directory.state.clone());
+    let record = LabChange::Record(describe_as(digest(2), Provenance::of(Revision::SECOND)));
+    for change in [record, LabChange::Publish(1)] {
+        tail.apply(Command::ForLab { lab: LabId(0), era: None, change }).unwrap();
+    }
+    world.save([1]);
+    world.directory.backups.push(tail);
+    for disks in [Some(empty), None] {
+        world.go_back_with_tips(EMPTY + 1, disks);
+        world.start_lab();
+    }
+    world.withdraw_number(1, Some(Refusal::NumberInDoubt(1)));
+}
+
 #[test]
 fn a_withdrawal_that_only_the_directorys_marks_have_is_finished() {
     let mut world = lab_of(1);

@@ -4,6 +4,7 @@ use directory::{Losses, Sighting};
 use spectra::LabId;
 use spectramesh_lab::machine::Health;
 
+use crate::disk::Disk;
 use crate::files::digest;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
@@ -131,6 +132,41 @@ fn a_whole_machine_of_a_history_that_was_given_up_does_not_either() {
         world.promises[0].asked_to_withdraw.insert(digest(2));
         world.withdraw_number(2, None);
         assert_eq!(world.published(), (2, vec![1, 2]));
+    }
+}
+
+/// Both histories withdraw the run with the same links. Only the first revives it.
+#[test]
+fn nor_does_a_revival_that_follows_the_withdrawal_of_another_history() {
+    type GoBack = fn(&mut World, usize, Vec<Disk>);
+    let ways: [GoBack; 4] = [
+        |world, backup, disks| world.go_back_with_tips(backup, Some(disks)),
+        |world, _, disks| world.start_lab_on(disks),
+        |world, _, disks| {
+            world.nodes.iter_mut().zip(&disks).for_each(|(node, it)| node.tip = it.tip.clone());
+            world.start_lab_on(disks);
+        },
+        |world, backup, disks| world.go_back_with_tips(backup + 1, Some(disks)),
+    ];
+    for (mut world, go_back) in worlds().zip(ways.into_iter().cycle()) {
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.extend([1, 2].map(digest));
+        let (backup, earlier) = world.back_up_all();
+        world.withdraw_number(1, None);
+        world.replace(1, 2);
+        let (abandoned, directory) = (world.copy_disks(), world.directory.state.clone());
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.withdraw_number(1, None);
+        world.directory.backups.push(directory);
+        go_back(&mut world, backup, abandoned);
+        world.start_lab();
+        assert_eq!(world.open_losses(), [Sighting::Removal(2)]);
+        world.accept_losses(0);
+        world.directory.begin_era();
+        world.run_for(ms(12_000));
+        assert_eq!((world.open_losses(), world.published()), (vec![], (2, vec![1])));
+        assert_eq!(world.first_machine().status().health, Health::Sound);
     }
 }
 

@@ -9,9 +9,11 @@
 //!    the directory then refuses that link. If it was used before, the curator is refused.
 //! 4. Otherwise the link is [*ended*](super::chain_upkeep). A record that has it comes from a history which a
 //!    restore has lost, and is withdrawn as it is published.
+//! 5. [Only a replacement that knows of a withdrawal](withdrawals) brings its run back.
 
 mod earlier_releases;
 mod takeover;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +22,7 @@ use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 pub use self::earlier_releases::is_link_to;
+pub use self::withdrawals::RunWithdrawal;
 use super::ledger::Ledger;
 use super::marks::{DigestStart, Mark, run_link};
 use super::refusal::Refusal;

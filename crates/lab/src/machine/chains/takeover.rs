@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 
 use directory::{Publication, RecordedDeposit};
 use library::Digest;
-use spectra::shorten;
 
 use super::{Chains, is_link_to, is_revival, link_of, run_link_for};
 use crate::machine::marks::run_link;
@@ -18,7 +17,7 @@ impl<'a> Chains<'a> {
     }
 
     /// If its predecessor is not withdrawn by then, it was retired before it could take over.
-    fn is_stopped(self, new: &RecordedDeposit) -> bool {
+    pub(super) fn is_stopped(self, new: &RecordedDeposit) -> bool {
         self.ledger.is_retired(new.number)
             || self.also_retired.contains(&new.number)
             || self.ledger.marks().is_retired(&new.digest)
@@ -109,22 +108,6 @@ impl<'a> Chains<'a> {
                 && !self.is_closed(run_link(&old))
                 && self.replacements(old).all(|new| self.taken_over_by(new).is_none())
         })
-    }
-
-    /// The live deposits beyond this number that are published, and follow from an ended link to a
-    /// withdrawn run.
-    pub fn published_despite_withdrawal(self, after: u32) -> impl Iterator<Item = u32> {
-        let published = self.ledger.records_after(after);
-        let published = published.take_while(move |it| it.number <= self.ledger.published());
-        let late = published.filter(move |new| {
-            link_of(new).zip(self.predecessor(new)).is_some_and(|(link, old)| {
-                self.is_called_off(new.digest, link) && self.is_ended(run_link_for(link, old))
-            })
-                // The withdrawal knew of that one, so it says nothing against its revivals.
-                && !self.is_ended(shorten(&new.digest))
-        });
-        let live = late.flat_map(move |new| self.candidates(new, self.ledger.published()));
-        live.map(|it| it.number)
     }
 
     /// The deposits that are gone for the sake of the replacements with these numbers.

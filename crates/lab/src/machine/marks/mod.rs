@@ -12,6 +12,8 @@ use directory::{ContextVersion, replacement_link};
 use library::Digest;
 use spectra::ShortDigest;
 
+use super::chains::RunWithdrawal;
+
 /// The start of a hash, such as a file's [name](name_of).
 pub type DigestStart = [u8; 12];
 
@@ -44,6 +46,10 @@ pub enum Mark {
     Ended(ShortDigest),
     /// A curator has closed it, to keep the deposit that it names.
     Kept(ShortDigest),
+    /// The run of the deposit that it names was withdrawn or retired, if its link is ended.
+    Withdrawal(RunWithdrawal),
+    /// A curator has sent a replacement to a node that knew of the withdrawal with this hash.
+    Overridden(DigestStart),
     /// The file was retired, though no number may show that. Release 0.4 has the start of its digest.
     Retired(DigestStart),
     /// The file has had such a number, and so perhaps a receipt.
@@ -111,6 +117,12 @@ impl Marks {
     /// The links from this one on.
     pub fn kept(&self, first: ShortDigest) -> impl Iterator<Item = ShortDigest> {
         self.run(Mark::Kept(first), |it| if let Mark::Kept(link) = it { Some(link) } else { None })
+    }
+
+    /// From this link on.
+    pub fn withdrawals(&self, link: ShortDigest) -> impl Iterator<Item = RunWithdrawal> {
+        let read = |it| if let Mark::Withdrawal(it) = it { Some(it) } else { None };
+        self.run(Mark::Withdrawal(RunWithdrawal { link, ..Default::default() }), read)
     }
 
     pub fn retired(&self) -> impl Iterator<Item = DigestStart> {

@@ -9,7 +9,7 @@ use directory::ContextVersion;
 use library::Digest;
 
 use super::earlier::{self, TAG};
-use super::{Mark, PolicyChange};
+use super::{Mark, PolicyChange, RunWithdrawal};
 
 /// Each kind's name, and how its packed form begins. Those that 0.4 could read back keep its form.
 static KINDS: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(|| {
@@ -25,6 +25,8 @@ static KINDS: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(|| {
         ("tip-unsaved", new(6)),
         ("displaced", new(7)),
         ("unwitnessed", new(8)),
+        ("withdrawal", new(9)),
+        ("overridden", new(10)),
         ("forked", new(34)),
         ("replaced", new(24)),
         ("hashed", new(16)),
@@ -44,6 +46,8 @@ impl Mark {
             Mark::Closed(link) => ("closed", link.into()),
             Mark::Ended(link) => ("ended", link.into()),
             Mark::Kept(link) => ("kept", link.into()),
+            Mark::Withdrawal(it) => ("withdrawal", [&it.link[..], &it.tag].concat()),
+            Mark::Overridden(withdrawal) => ("overridden", withdrawal.into()),
             Mark::Retired(file) => ("retired", file.into()),
             Mark::Displaced(file) => ("displaced", file.into()),
             Mark::Forked(count) => ("forked", count.to_le_bytes().into()),
@@ -75,6 +79,11 @@ impl Mark {
             "closed" => Mark::Closed(*bytes.first_chunk()?),
             "ended" => Mark::Ended(*bytes.first_chunk()?),
             "kept" => Mark::Kept(*bytes.first_chunk()?),
+            "withdrawal" => {
+                let (&link, tag) = bytes.split_first_chunk()?;
+                Mark::Withdrawal(RunWithdrawal { link, tag: *tag.first_chunk()? })
+            }
+            "overridden" => Mark::Overridden(*bytes.first_chunk()?),
             "retired" => Mark::Retired(*bytes.first_chunk()?),
             "displaced" => Mark::Displaced(*bytes.first_chunk()?),
             "forked" => Mark::Forked(u32::from_le_bytes(*bytes.first_chunk()?)),

@@ -4,7 +4,7 @@
 //! 2. In a lab of several nodes, it is durable on a second. If that holds another reading of the
 //!    same file, only the record can choose between the two, and this step is repeated after step 3.
 //! 3. The directory records it with its context, if its [condition](Submission) holds, and gives it
-//!    its number.
+//!    its number. A replacement first overrides the [withdrawals](crate::machine::RunWithdrawal) of its run.
 //! 4. It is searchable here, and then its number is [published](crate::machine::publisher).
 //! 5. That is [confirmed](super::confirmation), and so is its [context](super::context_change).
 //!
@@ -18,7 +18,7 @@ use directory::{DirectoryError, Era};
 use library::Digest;
 use spectra::Provenance;
 
-use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
+use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT, Securing};
 use super::context_change::ContextChange;
 use crate::machine::chains::refuse_removed;
 use crate::machine::contexts::VersionedContext;
@@ -44,6 +44,7 @@ enum Stage {
     /// No peer kept it. One that has just withdrawn the file says so when it is compared with.
     Unwanted(Ticket, Instant),
     Copied,
+    Overriding(Securing),
     AwaitingEra(Instant),
     Recording(Era),
     Recorded(Era, Result<u32, DirectoryError>),
@@ -83,6 +84,8 @@ pub struct Commit {
     other_reading: OtherReading,
     /// The peers from which a replacement gets the context that it inherits or must outrank.
     asked: Option<Ticket>,
+    /// The marks that have been secured, or are being.
+    overridings: Vec<Mark>,
     /// The one that was sent with the record.
     carried: Option<VersionedContext>,
     context: ContextStage,
@@ -99,6 +102,7 @@ impl Commit {
             stage: Stage::New,
             other_reading: OtherReading::NoneMet,
             asked: None,
+            overridings: Vec::new(),
             carried: None,
             read: None,
             context: if wants_receipt { ContextStage::AwaitingNumber } else { ContextStage::Done },
@@ -193,6 +197,24 @@ impl Commit {
         }
         let outcome = services.inventory.chains().admit(deposit.digest, link, *revives);
         outcome.inspect_err(|_| services.inventory.unnumbered.give_up(deposit.digest, turn))
+    }
+
+    /// For a file that has no number in the ledger, and is on two nodes.
+    fn stage_before_record(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Stage, Refusal> {
+        let (deposit, chains) = (&self.submission.deposit, services.inventory.chains());
+        let link = deposit.reading.provenance.replaces;
+        let due = link.map(|it| chains.overridings(deposit.digest, it)).unwrap_or_default();
+        if due == self.overridings {
+            return Ok(Stage::AwaitingEra(turn.after(ERA_TIMEOUT)));
+        }
+        self.check_chain(services, turn)?;
+        due.iter().for_each(|&it| services.inventory.ledger_mut().mark(it));
+        self.overridings = due;
+        Ok(Stage::Overriding(Securing::begin(services, turn)))
     }
 
     /// Sends the record, unless the node has yet to hear the directory or the peers.
@@ -333,7 +355,13 @@ impl Commit {
                 (Stage::Recorded(..) | Stage::Outdated(..) | Stage::Reading { .. }, Some(_)) => {
                     Stage::Copied
                 }
-                (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
+                (Stage::Copied, None) => self.stage_before_record(services, turn)?,
+                (Stage::Overriding(securing), _) => {
+                    match securing.step(services, turn).transpose()? {
+                        Some(()) => Stage::Copied,
+                        None => return Ok(None),
+                    }
+                }
                 (&mut Stage::AwaitingEra(deadline), None) => match self.record(services, turn)? {
                     Some(era) => Stage::Recording(era),
                     None if turn.has_reached(deadline) => return Err(Refusal::NotReconciled),

@@ -126,7 +126,7 @@ impl Removal {
         }
         match self.removed {
             Removed::Replacements(_) => keep(digest, inventory),
-            _ => close_run(&files, inventory),
+            _ => close_run(&files, services.reconciler.numbering().0, inventory),
         }
         let (links, next) = (links_to_end(&files, inventory), inventory.chains().open_link(digest));
         Ok(Some(Stage::Closing(digest, links, next, Securing::begin(services, turn))))

@@ -1,0 +1,91 @@
+//! **A withdrawn run comes back only by a replacement whose sender knew of that very withdrawal.**
+//!
+//! Two histories of a lab can withdraw one run and close the same links, so a revival from the one
+//! would pass in the other. Each withdrawal therefore leaves a [mark](RunWithdrawal) of its own. It
+//! *stands* from the end of its link until it is *overridden*, which a
+//! [commit](crate::machine::requests::commit) secures before it sends its record. A live reading
+//! behind one that stands is [reported](crate::machine::chain_losses).
+
+use directory::{Era, RecordedDeposit};
+use library::Digest;
+use serde::{Deserialize, Serialize};
+use spectra::ShortDigest;
+
+use super::{Chains, is_link_to, link_of, reach, stem};
+use crate::machine::ledger::Ledger;
+use crate::machine::marks::{Mark, start_of};
+
+/// Tips hold this type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunWithdrawal {
+    /// The link of the revivals that it has called off.
+    pub link: ShortDigest,
+    /// A hash of that and of its era. No two histories share an era.
+    pub tag: [u8; 4],
+}
+
+impl RunWithdrawal {
+    pub fn new(link: ShortDigest, era: Era) -> RunWithdrawal {
+        let hash = blake3::hash(&[&link[..], &era.number().to_le_bytes()].concat());
+        RunWithdrawal { link, tag: start_of(hash.as_bytes()) }
+    }
+
+    fn overriding(self) -> Mark {
+        Mark::Overridden(start_of(blake3::hash(&[&self.link[..], &self.tag].concat()).as_bytes()))
+    }
+
+    fn stands(&self, ledger: &Ledger) -> bool {
+        let marks = ledger.marks();
+        marks.has_exactly(Mark::Ended(self.link)) && !marks.has_exactly(self.overriding())
+    }
+
+    pub fn standing(ledger: &Ledger) -> impl Iterator<Item = RunWithdrawal> {
+        ledger.marks().withdrawals(ShortDigest::default()).filter(|it| it.stands(ledger))
+    }
+
+    /// For one that a tip has kept.
+    pub fn give_back(self, ledger: &mut Ledger) {
+        for mark in [Mark::Withdrawal(self), Mark::Closed(self.link), Mark::Ended(self.link)] {
+            ledger.mark(mark);
+        }
+    }
+}
+
+impl<'a> Chains<'a> {
+    /// Those of the deposits that come before the file `new` in its run.
+    fn withdrawals_before(self, new: Digest, link: ShortDigest) -> Vec<RunWithdrawal> {
+        let before = reach(self.named_by(new, link), |it| self.predecessor(it));
+        let links = before.iter().map(|it| directory::replacement_link(&it.digest, 0));
+        let of_deposit = |first: ShortDigest| {
+            let all = self.ledger.marks().withdrawals(first);
+            all.take_while(move |it| stem(&it.link) == stem(&first))
+        };
+        links.flat_map(of_deposit).collect()
+    }
+
+    /// What must be secured before the file `new` is recorded with this link.
+    pub fn overridings(self, new: Digest, link: ShortDigest) -> Vec<Mark> {
+        self.withdrawals_before(new, link).into_iter().map(RunWithdrawal::overriding).collect()
+    }
+
+    pub fn would_defy_a_withdrawal(self, new: Digest, link: ShortDigest) -> bool {
+        self.withdrawals_before(new, link).iter().any(|it| it.stands(self.ledger))
+    }
+
+    /// The live deposits beyond this number that a standing withdrawal has not known.
+    pub fn live_despite_withdrawal(self, after: u32) -> impl Iterator<Item = u32> {
+        // Release 0.4 overrides nothing when it revives a run.
+        let is_excused = move |new: &RecordedDeposit, link| {
+            self.predecessor(new).is_some_and(|old| is_link_to(link, old)) && !self.is_ended(link)
+        };
+        let defies = move |new: &&RecordedDeposit| {
+            link_of(new).is_some_and(|link| {
+                self.is_live(new)
+                    && !self.is_stopped(new)
+                    && !is_excused(new, link)
+                    && self.would_defy_a_withdrawal(new.digest, link)
+            })
+        };
+        self.ledger.records_after(after).filter(defies).map(|it| it.number)
+    }
+}
