@@ -109,14 +109,13 @@ impl ChainUpkeep {
         turn.has_reached(*self.retry_at.insert(turn.after(RETRY)));
     }
 
-    /// A context stays only with its record or its file. A peer of 0.4.0 saves it before both.
-    fn sweep_contexts(
-        &mut self,
-        Services { inventory, peers, .. }: &mut Services,
-        turn: &mut Turn,
-    ) {
+    /// A context stays only with its record or its file, or while a curator may bring those back. A
+    /// peer of 0.4.0 saves it before both.
+    fn sweep_contexts(&mut self, services: &mut Services, turn: &mut Turn) {
+        let may_have_loss = services.has_open_loss() || !services.loss_reporter.has_reported();
+        let Services { inventory, peers, .. } = services;
         let unnumbered = inventory.ledger().contexts().unnumbered();
-        if unnumbered.is_empty() || peers.has_one_of_earlier_release() {
+        if unnumbered.is_empty() || may_have_loss || peers.has_one_of_earlier_release() {
             return self.sweep_at = None;
         }
         if turn.has_reached(*self.sweep_at.get_or_insert(turn.after(SWEEP_CONTEXTS_EVERY))) {

@@ -164,15 +164,13 @@ impl ContextMirror {
                     keep_most_changed(opened, own, ledger);
                 }
                 (Some(opened), _) => ledger.take_context(&opened),
-                (None, own) => {
-                    // The directory would not take it again under the lower version.
-                    let own = own.map(|it| VersionedContext { version: copied(it.version), ..it });
-                    own.iter()
-                        .filter(|it| Some(it.version) == theirs)
-                        .for_each(|it| ledger.take_context(it));
-                    // Only a lab that was restored without any of its keys cannot open what it has.
-                    self.due.extend(own.filter(|it| Some(it.version) == theirs).map(|_| digest));
+                // The lab has lost the key, so the node seals its own copy. The directory would not
+                // take that under a lower version.
+                (None, Some(own)) if let Some(version) = theirs.filter(|&it| own.is(it)) => {
+                    ledger.take_context(&VersionedContext { version, ..own });
+                    self.due.insert(digest);
                 }
+                (None, _) => {}
             }
             let own = ledger.contexts().get(&digest).map(|it| it.version);
             self.due.extend((own > theirs).then_some(digest));

@@ -10,6 +10,7 @@ use library::Digest;
 
 use super::chains::{ChainIndex, Chains};
 use super::ledger::Ledger;
+use super::lost_contexts;
 use super::marks::{Mark, name_of};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
@@ -33,6 +34,8 @@ pub struct Inventory {
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
     lost: BTreeSet<u32>,
     pub unnumbered: Unnumbered,
+    /// The files that have lost their numbers since the start, each with the truncation that did it.
+    displaced_by: HashMap<Digest, u64>,
     /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
     /// Those that are being received, read or saved, perhaps after their curator has hung up.
@@ -49,6 +52,7 @@ impl Inventory {
         let mut inventory = Inventory {
             unchecked: files.iter().copied().filter(is_new).collect(),
             unnumbered,
+            displaced_by: HashMap::new(),
             uploads: 0,
             unerased: [(); 2].map(|()| ledger.withdrawn().iter().copied().collect()),
             chains: ChainIndex::default(),
@@ -204,6 +208,7 @@ impl Inventory {
         let fits = self.ledger.append(record);
         if self.ledger.count() > count {
             self.chains.update(&self.ledger);
+            lost_contexts::recall_one(digest, &mut self.ledger);
             self.review(digest, turn);
         }
         fits
@@ -212,13 +217,20 @@ impl Inventory {
     /// Gives up the numbers beyond `count`. Their files will be adopted, unless they have
     /// [rivals](super::rivals).
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
-        let files = Vec::from_iter(self.ledger.records_after(count).map(|it| name_of(&it.digest)));
         self.ledger.mark(Mark::Forked(count));
-        files.into_iter().for_each(|file| self.ledger.mark(Mark::Displaced(file)));
+        for file in Vec::from_iter(self.ledger.records_after(count).map(|it| it.digest)) {
+            self.ledger.mark(Mark::Displaced(name_of(&file)));
+            self.displaced_by.insert(file, self.ledger.truncations());
+        }
         self.drop_unconfirmed(count, turn);
     }
 
-    /// Likewise for numbers that have no receipt. Their files are set aside.
+    /// Whether both are known to have been in the ledger when it gave up their numbers.
+    pub fn were_displaced_together(&self, one: &Digest, other: &Digest) -> bool {
+        self.displaced_by.get(one).is_some_and(|it| self.displaced_by.get(other) == Some(it))
+    }
+
+    /// Gives up numbers that have no receipt. Their files are set aside.
     pub fn drop_unconfirmed(&mut self, count: u32, turn: &mut Turn) {
         self.unsearchable.retain(|&number| number <= count);
         self.lost.retain(|&number| number <= count);

@@ -33,7 +33,7 @@ impl LabMachine {
         if !self.status().is_ready {
             return Err(Refusal::NotReconciled);
         }
-        if !inventory.unsearchable().all(|(n, file)| inventory.holds(&file) || lost.contains(&n)) {
+        if is_refilling(Sender::Command, inventory) {
             return Err(self.report().cannot_catch_up.map_or(Refusal::Refilling, Refusal::Stuck));
         }
         let (count, truncations) = (inventory.listed_count(), ledger.truncations());

@@ -105,14 +105,7 @@ impl LossReporter {
 
     pub fn step(&mut self, progress: Progress, inventory: &mut Inventory, turn: &mut Turn) {
         if progress.has_read_contexts && !self.corrections.is_empty() {
-            let ledger = inventory.ledger_mut();
-            self.corrections.retain(|(digest, _)| {
-                ledger.number_of(digest).is_some() && !ledger.is_withdrawn(digest)
-            });
-            self.corrections
-                .drain(..)
-                .for_each(|(it, version)| ledger.contexts_mut().expect(it, version));
-            super::lost_contexts::note(ledger);
+            super::lost_contexts::require(self.corrections.drain(..), inventory.ledger_mut());
         }
         if self.is_calling || self.retry_at.is_some_and(|time| !turn.has_reached(time)) {
             return;

@@ -280,9 +280,10 @@ impl LabMachine {
             }
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, context, era, number } => {
-                // An error may hide a success, even if no commit waits for it any more.
-                if number.is_err() {
-                    reconciler.expect_late_commit(turn);
+                // No commit may wait for it any more, and an error may hide a success.
+                match number {
+                    Ok(number) => reconciler.expect_record(number),
+                    Err(_) => reconciler.expect_late_commit(turn),
                 }
                 let commits = requests.commits().chain(&mut upkeep.adopter.commit);
                 commits.for_each(|commit| commit.on_recorded((&digest, &context), era, &number));

@@ -77,8 +77,9 @@ impl RivalSearch {
     }
 }
 
-/// No other reading of its own run is, nor a live deposit that every history has had. A file that was
-/// sent as it is may have come by a plain upload, which may double any live scan.
+/// No other reading of its own run is, nor a live deposit that every history has had, or that has
+/// stood beside it. A file that was sent as it is may have come by a plain upload, which may double any
+/// live scan.
 fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Digest) -> bool + 'a {
     let (ledger, chains, link) =
         (inventory.ledger(), inventory.chains(), file.reading.provenance.replaces);
@@ -86,11 +87,15 @@ fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Dig
     let named = [file.digest].into_iter().chain(old);
     let mut run = BTreeSet::from_iter(named.clone());
     run.extend(named.flat_map(|it| chains.same_run(it)).map(|it| it.digest));
+    let digest = file.digest;
     let shared = ledger.marks().shared_by_all_histories();
     let is_run = link.is_some() || file.reading.provenance.converted.is_some();
     move |other| match ledger.number_of(other) {
         _ if run.contains(other) => false,
-        Some(number) => is_run && number > shared || ledger.is_withdrawn(other),
+        Some(_) if ledger.is_withdrawn(other) => true,
+        Some(number) => {
+            is_run && number > shared && !inventory.were_displaced_together(&digest, other)
+        }
         // It may be an earlier reading, which has lost its record too.
         None => link.is_none(),
     }

@@ -73,6 +73,11 @@ impl Services {
         }
     }
 
+    pub fn has_open_loss(&self) -> bool {
+        self.reconciler.losses.open().next().is_some()
+            || self.loss_marks.has_unread(self.inventory.ledger())
+    }
+
     pub fn has_lost_context(&self, digest: &library::Digest) -> bool {
         self.mirror.has_read() && self.inventory.ledger().contexts().lacking().contains_key(digest)
     }

@@ -104,7 +104,7 @@ impl Upkeep {
     pub fn may_vouch(&self, services: &Services) -> bool {
         self.may_search(services)
             && !self.noticed.is_incomplete()
-            && !has_open_loss(services)
+            && !services.has_open_loss()
             && services.loss_reporter.has_reported()
     }
 
@@ -195,7 +195,7 @@ impl Upkeep {
         let dispute = services.reconciler.dispute();
         let health = if !inventory.lost().is_empty()
             || dispute.is_some()
-            || has_open_loss(services)
+            || services.has_open_loss()
             || self.has_lost_policy(services) && services.peers.count() == 0
         {
             Health::Damaged
@@ -217,7 +217,7 @@ impl Upkeep {
             retired_at_least: self.retired_at_least(inventory),
             health,
             dispute,
-            has_open_loss: has_open_loss(services),
+            has_open_loss: services.has_open_loss(),
             has_lost_policy: self.has_lost_policy(services),
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
             is_ready,
@@ -271,11 +271,6 @@ impl Upkeep {
         let recent = ledger.retired()[self.grace.expired().len()..].iter().rev();
         ledger.retired().len() - recent.take_while(is_indexed).count()
     }
-}
-
-fn has_open_loss(services: &Services) -> bool {
-    services.reconciler.losses.open().next().is_some()
-        || services.loss_marks.has_unread(services.inventory.ledger())
 }
 
 fn era_of(services: &Services) -> Option<EraId> {

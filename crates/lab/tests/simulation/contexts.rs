@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use context::{ContextFilter, DepositContext, Field};
-use directory::{LabChange, RecordedDeposit, SealedName};
+use directory::{ContextVersion, LabChange, RecordedDeposit, SealedName};
 use library::Digest;
 use rand::prelude::*;
 use search::Answer;
@@ -52,6 +52,8 @@ pub struct ContextModel {
     /// By lab and file. The first stands for no context at all.
     changes: BTreeMap<(usize, Digest), Vec<Change>>,
     lost: BTreeSet<(usize, Digest)>,
+    /// The files that came for a number with no context, and with none to inherit.
+    pub sent_without: BTreeSet<(usize, Digest)>,
     /// By lab: each file with the one that it was sent to replace.
     replacements: Vec<(usize, Digest, Digest)>,
 }
@@ -178,7 +180,8 @@ impl World {
     /// cannot know whether a curator was told of that, if two nodes had it.
     fn is_gone_everywhere(&self, lab: usize, digest: &Digest, listed: &str) -> bool {
         let mut parts = listed.split('-').map(|it| u64::from_str_radix(it, 16).unwrap());
-        let listed = (parts.next().unwrap(), parts.next().unwrap());
+        let (counter, author) = (parts.next().unwrap(), parts.next().unwrap() as u32);
+        let listed = ContextVersion { counter, author };
         let records = self.directory.page(lab).unwrap_or_default().deposits;
         let record = records.iter().find(|it| it.digest == *digest);
         let held = self.labs[lab].iter().filter_map(|&it| self.nodes[it].disk.context_of(digest));
@@ -186,7 +189,7 @@ impl World {
         let mut left = held.cloned().chain(recorded).map(|it| it.version);
         self.promises[lab].has_lost_a_disk
             && self.directory.restores > 0
-            && left.all(|it| (it.counter + it.counter % 2, u64::from(it.author)) < listed)
+            && left.all(|it| it < listed && (it.counter + 1, it.author) != (counter, author))
     }
 
     /// As an operator does. Any other lab must recover without that.
@@ -357,8 +360,7 @@ impl World {
         digest: &Digest,
         at: Instant,
     ) -> Vec<&DepositContext> {
-        let ContextModel { changes, lost, .. } = &self.contexts;
-        let first = usize::from(!self.promises[lab].has_lost_a_disk);
+        let ContextModel { changes, lost, sent_without, .. } = &self.contexts;
         let (mut left, mut seen, mut possible) =
             (vec![(*digest, &[][..])], BTreeSet::new(), vec![]);
         while let Some(source @ (file, overruled)) = left.pop() {
@@ -370,6 +372,9 @@ impl World {
             if !seen.insert(source) {
                 continue;
             }
+            let may_have_none =
+                self.promises[lab].has_lost_a_disk || sent_without.contains(&(lab, file));
+            let first = usize::from(!may_have_none);
             for (_, change) in changes[&(lab, file)].iter().enumerate().skip(first).filter(stands) {
                 let Some((old, overruled)) = &change.inherits else {
                     possible.push(&change.context);
@@ -420,6 +425,14 @@ impl World {
                 {
                     trace!(self, "recovery: {} has {searched:?}", files::name(&record.digest));
                     return Some("a context is lost");
+                }
+                let own = saved.map(|it| (it.version.counter + 1, it.version.author));
+                let mut told = node.tip.iter().flat_map(|it| &it.corrections);
+                if told
+                    .any(|(file, it)| *file == record.digest && own < Some((it.counter, it.author)))
+                    && !page.retired.contains(&record.number)
+                {
+                    return Some("a correction that the tip has is lost in silence");
                 }
             }
             let first = self.nodes[self.labs[lab][0]].running.as_ref().unwrap();

@@ -182,7 +182,7 @@ impl World {
             if node % 2 == 1 || self.random.random() { *offset + step } else { *offset - step };
     }
 
-    fn back_up(&mut self) {
+    pub fn back_up(&mut self) {
         self.directory.backups.push(self.directory.state.clone());
         self.nodes.iter_mut().for_each(|node| {
             node.backups.push(Disk {
@@ -193,7 +193,7 @@ impl World {
         });
     }
 
-    fn put_disk(&mut self, node: NodeId, disk: Disk) {
+    pub fn put_disk(&mut self, node: NodeId, disk: Disk) {
         let lab = self.nodes[node].lab;
         self.stop_for_a_while(node, false);
         if self.random.random_bool(0.2) {

@@ -5,6 +5,8 @@
 //! threads, and `SEEDS=17 TRACE=1` prints all that happens in one.
 
 mod accepted_losses;
+mod bare_contexts;
+mod catching_up;
 mod chains;
 mod checker;
 mod contexts;
@@ -21,6 +23,7 @@ mod files;
 mod frozen_node;
 mod gateway;
 mod late_inheritance;
+mod lost_contexts;
 mod lost_numbers;
 mod lost_policy;
 mod lost_replacements;
@@ -178,6 +181,15 @@ fn they_do_so_too_if_deposits_have_contexts() {
 fn no_confirmed_context_is_undone_or_lost() {
     let total = run_all(|seed| run_with(seed, World::plan_corrections).tally);
     for what in ["corrections", "corrections applied again", "contexts inherited", "new keys"] {
+        assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
+    }
+}
+
+#[test]
+fn they_do_so_too_if_contexts_outlast_their_records() {
+    let total = run_all(|seed| run_with(seed, World::plan_bare_contexts).tally);
+    for what in ["records lost beside their contexts", "files sent without a context", "adoptions"]
+    {
         assert!(seeds() != USUAL_SEEDS || total.get(what) > Some(&100), "too few {what}");
     }
 }

@@ -151,8 +151,11 @@ impl World {
         let machine = &self.nodes[node].running.as_ref().unwrap().machine;
         let replaced = machine.replaced_by_upload(digest, provenance).map(|it| it.digest);
         let is_keeping = upload.answer.replace.is_some() && machine.record_of(&digest).is_some();
-        self.note_reading_of_run(node, run, (digest, replaced), is_keeping);
         let context = &upload.context.context;
+        if context.is_empty() && replaced.is_none() && machine.record_of(&digest).is_none() {
+            self.contexts.sent_without.insert((lab, digest));
+        }
+        self.note_reading_of_run(node, run, (digest, replaced), is_keeping);
         if let Some(old) = replaced.filter(|_| self.contexts.is_planned && upload.revival.is_none())
         {
             self.note_inheritance(lab, (digest, old), !context.is_empty());

@@ -159,10 +159,13 @@ impl Contexts {
         };
     }
 
+    /// Whether it has this version or a later one.
+    pub fn has(&self, digest: &Digest, version: ContextVersion) -> bool {
+        self.get(digest).is_some_and(|own| own.version > version || own.is(version))
+    }
+
     pub(super) fn expect(&mut self, digest: Digest, version: ContextVersion) {
-        let has_it =
-            |own: &VersionedContext| own.version >= version || copied(own.version) == version;
-        if !self.get(&digest).is_some_and(has_it) {
+        if !self.has(&digest, version) {
             let lacking = self.lacking.entry(digest).or_default();
             *lacking = version.max(*lacking);
         }

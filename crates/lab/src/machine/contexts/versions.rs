@@ -80,6 +80,11 @@ impl Contexts {
 }
 
 impl VersionedContext {
+    /// Whether it has this version, or will once it is marked as [`copied`].
+    pub(crate) fn is(&self, version: ContextVersion) -> bool {
+        self.version == version || copied(self.version) == version
+    }
+
     pub(crate) fn of_epoch(version: ContextVersion) -> VersionedContext {
         VersionedContext { digest: EPOCH, version, context: Default::default() }
     }

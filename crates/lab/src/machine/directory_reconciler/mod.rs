@@ -79,6 +79,8 @@ pub struct DirectoryReconciler {
     is_wanted: bool,
     pause_until: Option<Instant>,
     read_again_at: Option<Instant>,
+    /// The number that the directory has given in this turn, or 0.
+    just_recorded: u32,
     /// Why the latest pass failed, if it did.
     failure: Option<DirectoryError>,
     standing: LedgerTrust,
@@ -237,6 +239,11 @@ impl DirectoryReconciler {
     /// There will be a pass soon. Cheap to repeat.
     pub fn request(&mut self) {
         self.is_wanted = true;
+    }
+
+    /// There will be a pass, unless the ledger has got this number by the end of the turn.
+    pub fn expect_record(&mut self, number: u32) {
+        self.just_recorded = number;
     }
 
     /// For a record that may or may not commit: there will be a pass soon, and one when that is over.

@@ -16,6 +16,7 @@ impl DirectoryReconciler {
     /// Begins a pass, if one is due.
     pub fn step(&mut self, ledger: &Ledger, turn: &mut Turn) {
         self.is_wanted |= self.read_again_at.take_if(|time| turn.has_reached(*time)).is_some();
+        self.is_wanted |= std::mem::take(&mut self.just_recorded) > ledger.count();
         let is_awaited = self.passes.is_awaited();
         if !matches!(self.stage, Stage::Idle) || !(self.is_wanted || is_awaited) {
             return;

@@ -54,10 +54,17 @@ impl Submission {
         let link = self.deposit.reading.provenance.replaces;
         let old = link.and_then(|it| services.inventory.chains().named_by(digest, it));
         let old = old.map(|it| it.digest).filter(|it| !ledger.is_withdrawn(it));
-        let (own, olds) = (contexts.known(&digest), old.and_then(|it| contexts.known(&it)));
+        let lost = ledger.marks().lost_contexts(&digest).filter(|it| !contexts.has(&digest, *it));
+        let (lost, olds) = (lost.max(), old.and_then(|it| contexts.known(&it)));
+        let own = contexts.known(&digest).max(lost);
         let context = match old.filter(|_| context.is_empty() && olds.is_some()) {
-            None if context.is_empty() && own.is_none() => return Ok(None),
-            None => context.clone(),
+            None if !context.is_empty() => context.clone(),
+            None if own.is_none() || lost.is_some() => return Ok(None),
+            // The file may have had a receipt, under a number that is lost.
+            None => contexts
+                .last_copied(&digest)
+                .map_or(context, |it| &it.context)
+                .without(not_inherited),
             Some(old) => {
                 let whole = contexts.latest(&old).ok_or(Refusal::ContextLost)?;
                 let left = whole.context.without(not_inherited);
