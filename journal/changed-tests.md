@@ -877,3 +877,5 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The parts of the promise check, in `.ci/rest` | Their nodes get eight cores and not four, which the curators' fixed load had filled. The check had always asked for ten cores in all, and got eight. Its loads are shares of the limit that it measures | **Easier,** and accepted by a second reader: twelve cores where its manual asks for ten. No limit or rule has changed |
 | The tests of ticks and of shedding | They first put the ticks under load, and give each offer its size | The same assertions, by a second reader |
 | The simulated operator's adoptions | Seed 33,054,371 of the plan with copies failed. The operator had adopted a copy of a withdrawn scan, about which the curators' API asks first (`curators/adoption_questions.rs`), and the checker blamed an upload of that file which was under way. The operator now adopts no such copy, as was already so for runs. The checker is unchanged | Narrower, and right, by a second reader. The API asks in that case, so the simulation no longer covers a curator who then insists |
+| The simulated operator's lost contexts | Seed 43,034,323. A tip named a confirmed correction, and the disks had only a failed one with the same count and a higher author. The operator took that for a copy, and did not give the context again. A copy must now be that very version, marked as copied or not, or a higher one | The operator helps in one more case, in which no disk has the correction. The lab must still say that it is lost. Not yet checked by a second reader |
+| The simulation's possible contexts | Seed 43,399,628. Without a lost disk, every deposit had to have a context that some upload gave. But an upload that names a deposit gives none, and is a first reading if a restore has undone that record. "No context" is now possible for a file that came so, until a context of it is confirmed | As strict for every other file, and for every confirmed context. Not yet checked by a second reader |

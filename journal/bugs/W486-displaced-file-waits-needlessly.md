@@ -1,6 +1,6 @@
 # W486: A deposit that comes back from a lost history can wait for its curator needlessly
 
-It is open. A second look at the limit of [W340](W340-displaced-file-revives-a-run.md) found it.
+It is open in part. A second look at the limit of [W340](W340-displaced-file-revives-a-run.md) found it.
 
 ## What the proof showed, and what it did not
 
@@ -11,7 +11,7 @@ It does not reach two cases, in which the curator had answered the lab's questio
 
 | The file stays set aside, although | The node would have to know |
 |---|---|
-| It was saved beside another file of the same lost history, which has been adopted first | That the two were in one ledger |
+| It was saved beside another file of the same lost history, which has been adopted first | That the two were in one ledger. **A node now remembers that until it stops,** so this is left only if it restarts between giving up their numbers and adopting both |
 | It revived a deposit that was withdrawn before the histories parted | When that withdrawal was made. One that the later history has made by itself leaves the same marks |
 
 ## Why it is no further loss
@@ -25,4 +25,5 @@ A mark for each answer to a question, and the era of each withdrawal. We left th
 
 ## Tests
 
+`files_that_stood_side_by_side_in_a_lost_history_are_both_adopted` and `files_of_two_lost_histories_do_not_double_each_other` check the first case.
 `a_file_that_has_lost_its_number_is_adopted_beside_a_copy_and_kept_if_it_has_revived_one` stages the second case, and requires only that the file is kept and not searched.

@@ -1,0 +1,21 @@
+# W570: A deposit that had lost its record came back without its confirmed context
+
+Seed 43,820,378 of `no_run_loses` showed the first case at e8c0a13a, and reading found the other two. Each needs a restore of the directory together with old or damaged disks, so the lab was `damaged` at first. Afterwards it was sound, and a filter missed the deposit or took it by a stale context.
+
+| What happened | Fix |
+|---|---|
+| The ledger still had the context, but neither the record nor the file. It erased the context 3 s later, as it does that of a failed upload. The file then came back, and was adopted | No such context is erased while the lab has an open loss, or the node has yet to report its own |
+| The curator sent the file again, with no context. The upload wrote an empty one over the confirmed one | It keeps the last that may have been confirmed, as it would under its old number. A context that it gives still wins |
+| Only the tip showed a correction. The node passed over it, since the file had no number when it looked. It noticed at its next start, and then even if the file had since come with a new context | The correction is marked as lost whatever number the file has. The mark counts when the file gets one, and a context that comes with the file outranks it |
+
+The rule is that a context belongs to its file, and not to its number. That was so for the contexts themselves, but not for their erasure or their loss.
+
+## What stays
+
+Once the curator accepts the loss of a deposit whose file no node has, its context is erased. A refused upload leaves no context, so its file has none if it is adopted.
+Other contexts without a record or a file also stay until the loss has ended.
+
+## Tests
+
+The scenes of `simulation/lost_contexts.rs`, and a plan that loses records and files on all of a lab's disks (`bare_contexts.rs`). Without the fixes, 35 of its 3,000 usual seeds fail.
+Every plan with contexts now also requires that a node has each correction which its tip names, or says that it is lost.
