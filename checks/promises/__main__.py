@@ -16,6 +16,7 @@ import tempfile
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -34,7 +35,7 @@ from .strain import STRAINED, Strain, first_size
 from .volumes import SEALED
 from .wire import Record, events
 
-# Each part takes about 450 s, and together they play every episode.
+# Together they play every episode.
 PARTS = {
     1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up",
         "expiry"],
@@ -107,6 +108,7 @@ def close(mesh, faults, record, shared, options):
             scope = {"where": contexts.FILTERS[first // 200 % 2]}
             client.launch({"kind": "search", "stream": "sweep", "options": "default", "which": names[first:first + 200], "deadline_ms": 10000, "scope": scope}, time.time())
             client.run({})
+    client.lists.pool.shutdown()
     for name in mesh.nodes:
         faults.revive(name)
 
@@ -145,7 +147,8 @@ def run(options):
         if not all(mesh.has_odds(name) for name in mesh.nodes):
             raise RuntimeError("disk.c was not loaded, so no disk would fail")
         size = lambda place: place == 2 and options.large_lab or first_size(place, options.spectra_per_lab, options.only or PARTS.get(options.part, ()))
-        ballast = {lab: fill(faults, lab, size(place), options) for place, lab in enumerate(faults.labs)}
+        with ThreadPoolExecutor(options.labs) as pool:
+            ballast = dict(zip(faults.labs, pool.map(lambda place, lab: fill(faults, lab, size(place), options), range(options.labs), faults.labs)))
         time.sleep(6)
         jobs = [(load.main_load, mesh.layout, shared, folder, options.seed, number, 2) for number in range(2)]
         jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s, ballast)]

@@ -1,7 +1,8 @@
 """The rules for searches and look-ups."""
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
+from itertools import filterfalse
 
-from . import contexts, data, replacement_rules, sequences, sightings, upgrade_rules
+from . import contexts, data, omitted, policy_lag, replacement_rules, sequences, sightings, upgrade_rules
 from .lab_rules import is_problem
 from .spans import FRESH, NEVER, RECOVERY, VIEW
 
@@ -74,8 +75,6 @@ def coverage(h, ask):
             yield "REM-7", f"a lab that has left was {missing.get(lab, 'covered')}", got, f"{lab}, {began - h.left[lab]:.1f} s after it left; stale_members {is_stale}"
     if sorted([*covered, *missing]) != sorted(members) or not REASONS.issuperset(missing.values()):
         yield "COV-1", "the labs are not listed exactly", got, str(about)
-    if omitted := about.get("retired_omitted"):  # No run retires over 10,000 deposits.
-        yield "COV-3", "a short list of retired deposits was omitted", got, str(omitted)
     if ask["body"]["status"] != ("partial" if missing or is_stale else "complete"):
         yield "COV-2", "the wrong status", got, f"{ask['body']['status']} with {missing}"
     if not is_stale and any(start + VIEW < began and got < end for start, end in h.no_majority + [
@@ -93,13 +92,15 @@ def coverage(h, ask):
             yield "FRE-1", "a stale answer", got, f"{lab} is covered to {count}, but {owed} had a receipt 10 s before; stale_members {is_stale}"
         if count >= len(h.sent_by[lab]) or h.sent_by[lab][count] > got:
             yield "SAV-4", "an answer counted a number that later meant another file, or none", got, f"{lab} is covered to {count}"
-        listed, removed = set(retired.get(lab, ())), h.removed_in_order[lab]
-        if back := [number for _, number in removed[:bisect_left(removed, (began - FRESH, 0))] if number not in listed and scope.get("after", {}).get(lab, 0) < number <= count]:
+        if lab in omitted.unknown(about):
+            continue
+        listed = set(retired.get(lab, ()))
+        if back := [number for number in filterfalse(listed.__contains__, h.removed_before[lab](began - FRESH)) if scope.get("after", {}).get(lab, 0) < number <= count]:
             yield "REM-2", "a removed deposit was searched", got, f"{lab}'s {back[:9]}, removed {began - h.removed[lab][back[0]]:.1f} s before; stale_members {is_stale}"
         if not is_stale and (back := [number for number, (since, until) in h.unconfirmed[lab].items()
                                       if since + FRESH < began and got < until and number not in listed and scope.get("after", {}).get(lab, 0) < number <= count]):
             yield "REM-2", "a withdrawal that lacked only a second node had no effect", got, f"{lab}'s {back[:9]}"
-        if wrong := [number for number in listed if h.removal_sent[lab].get(number, NEVER) > got]:
+        if wrong := sorted(listed.difference(h.removal_sent_before[lab](got))):
             yield "COV-3", "a sound deposit was called retired", got, f"{lab}'s {wrong[:9]}"
     suspended = set()
     for order, undoing in zip(h.of("suspension")[::2], h.of("suspension")[1::2]):
@@ -198,6 +199,8 @@ def owed(h, ask, tally):
             tally["as_of counts not yet heard of"] += 1  # Without the directory, "its pins are right when the view expires".
         elif reason in ("unproven", "behind") and is_restored:
             tally["labs missing after a restore"] += 1  # "A restore may make answers partial" while the labs put their records back.
+        elif h.labs[lab] & hit and all(policy_lag.may_lack(h, node, sent, got) for node in h.labs[lab] - hit):
+            tally["labs whose sound nodes lacked a change of policy"] += 1  # Those are `behind`, but a node with a fault may give the reason.
         elif not any(start <= got and sent <= end for start, end in h.unsure[lab, gateway]):
             is_early = reason == "deadline" and got - ask["began"] < deadline / 2  # No want of CPU makes time run out so soon.
             if reason in ("deadline", "overloaded") and not is_early and not (is_ordinary and h.is_light(sent, got)):
@@ -211,7 +214,7 @@ def owed(h, ask, tally):
 
 
 def contents(h, ask):
-    for check in (coverage, policy, exact, contexts.shown):
+    for check in (coverage, omitted.rules, policy, *[exact] * (not omitted.unknown(ask["body"]["coverage"])), contexts.shown):
         yield from check(h, ask)
 
 

@@ -1,5 +1,5 @@
 """What a record says of deposits, removals and faults, arranged for the rules to ask."""
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
@@ -24,6 +24,16 @@ def merged(spans):
         else:
             chains.append([start, end, [member]])
     return chains
+
+
+class Timeline:
+    """Called with a moment, it gives the numbers whose times are earlier."""
+
+    def __init__(self, times):
+        self.numbers, self.times = sorted(times, key=times.get), sorted(times.values())
+
+    def __call__(self, moment):
+        return self.numbers[:bisect_left(self.times, moment)]
 
 
 class History:
@@ -85,7 +95,7 @@ class History:
             for earliest, at in zip((self.removal_sent[lab], self.removed[lab]), times):
                 if at < earliest.get(number, NEVER):
                     earliest[number] = at
-        self.removed_in_order = {lab: sorted((at, number) for number, at in self.removed[lab].items()) for lab in self.labs}
+        self.removed_before, self.removal_sent_before = ({lab: Timeline(times[lab]) for lab in self.labs} for times in (self.removed, self.removal_sent))
         self.policies = defaultdict(list)
         for each in self.of("policy"):
             self.policies[each["lab"], each["researcher"]].append(each)

@@ -14,6 +14,7 @@ from urllib.parse import quote, urlsplit
 from ..harness.wire import Session, stamp_arrivals
 from . import data
 from .contexts import FILTERS
+from .omitted import Fetcher
 from .replicates import RESEARCHERS
 from .sequences import bare
 from .wire import Record
@@ -30,7 +31,7 @@ class Client:
         self.record, self.rng = Record(folder, "search-" + name), random.Random(f"{seed} {name}")
         self.selector, self.idle, self.open = selectors.DefaultSelector(), defaultdict(list), {}
         self.flying, self.seen, self.labs = defaultdict(int), deque(maxlen=400), list(layout["labs"])
-        self.sessions = weakref.WeakKeyDictionary()
+        self.sessions, self.lists = weakref.WeakKeyDictionary(), Fetcher(layout, folder)
 
     # What is asked.
 
@@ -239,6 +240,7 @@ class Client:
         else:
             body = bytes(state["in"][state["body"]:])
             ask.update(status=ask["head_status"], body=zlib.compress(body, 1))
+            self.lists.notice(body, ask["gateway"])
             if ask["status"] == 200 and ask["stream"] == "witness" and (covered := json.loads(body)["coverage"]["covered"]):
                 self.seen.append((ask["gateway"], covered))
             if ask["stream"] == "main" and ask["status"] == 200 and body.startswith(b'{"status":"complete"') and ask["got"] < ask["due"] + 1:

@@ -54,7 +54,7 @@ class Mesh(NamedMesh):
         # `up` stops its own nodes, and we start them again as our children. The commands need the file that it takes away.
         super().stop()
         described.write_text(json.dumps({**file, "nodes": [{**node, "pid": 0} for node in file["nodes"]]}))
-        self.links, self.spare_keys, ports, labs = [], {}, [], {}
+        self.links, self.spare_keys, ports, labs, peer_at = [], {}, [], {}, {}
         # docs/guide/deposits.md: to change the number of nodes, change `peers` at all and restart them before the next deposit.
         for place, lab in enumerate(file["labs"]):
             nodes = [name for name, node in self.nodes.items() if node.get("lab") == lab["name"]]
@@ -70,6 +70,7 @@ class Mesh(NamedMesh):
                         self.links.append((name, peer))
                         ports.append((self.port + 400 + len(ports), port))
                     peers += [f"127.0.0.1:{ports[-1][0] if is_proxied else port}"] if peer != name else []
+                peer_at.update(zip(peers, (peer for peer in kept if peer != name)))
                 text = re.sub(r"(?m)^peers = \[[^\]]*\]", "peers = " + json.dumps(peers), texts[name])
                 Path(self.nodes[name]["argv"][-1]).write_text(text if peers else re.sub(r"(?m)^(peers|peer_listen) = .*\n", "", text))
             self.spare_keys[lab["name"]] = {name: Path(self.nodes.pop(name)["argv"][-1]).parent for name in nodes[len(kept):]}
@@ -84,7 +85,7 @@ class Mesh(NamedMesh):
             self.shift_clocks(name)
             self.start(name)
         self.guests = file["researchers"][RESEARCHERS:]
-        self.layout = {"labs": labs, "tokens": [each["token"] for each in file["researchers"][:RESEARCHERS]],
+        self.layout = {"labs": labs, "peer_at": peer_at, "tokens": [each["token"] for each in file["researchers"][:RESEARCHERS]],
                        "urls": {name: node["status_url"] for name, node in self.nodes.items()},
                        "roles": {name: node["role"] for name, node in self.nodes.items()},
                        "gateways": {name: self.nodes[name]["status_url"] for name in self.named("gateway")}}

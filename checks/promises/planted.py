@@ -80,6 +80,33 @@ def give_up_early_under_load(h, ask):
     h.is_light = lambda start, end: False
 
 
+def lag_in_policy(kind="kill", was_reached=False, had_its_peer=False):
+    """One of a lab's two nodes took a change, and has a fault. The other is excused only if it cannot have got the change."""
+    def forge(h, ask):
+        covered, at = ask["body"]["coverage"]["covered"], ask["sent"]
+        lab = next(lab for lab in covered if len(h.labs[lab]) == 2)
+        covered[lab] = covered.pop(lab)  # The last is lost.
+        lose("behind")(h, ask)
+        taker, other = sorted(h.labs[lab])
+        unreached = [address for address, node in h.layout["peer_at"].items() if node == other and not was_reached]
+        change = {"lab": lab, "node": taker, "began": at - 9, "got": at - 8, "status": 202 if unreached else 200, "body": {"unreached_nodes": unreached}}
+        fault = {"kind": kind, "nodes": [taker], "start": at - (2.9 if had_its_peer else 3.1), "end": ask["got"] + 1, "firm": None}
+        h.events, h.faults = {**h.events, "policy": [change], "fault": [fault]}, lambda start, end: [fault]
+    return forge
+
+
+def omit_a_list(more=0, is_lost=False):
+    def forge(h, ask):
+        about = ask["body"]["coverage"]
+        assert "retired_omitted" not in about
+        h.faults = lambda start, end: []
+        lab, numbers = next(iter(about["retired"].items()))
+        about["retired_omitted"] = {lab: {"count": len(numbers) + more, "version": "planted", "was_listed": False}}
+        if is_lost:
+            del about["retired"][lab]
+    return forge
+
+
 def drop_at_sigterm_after_a_pause(h, ask):
     at, nodes = ask["sent"] + 0.01, [ask["gateway"]]
     faults = [{"kind": "pause", "nodes": nodes, "start": at - 1, "end": at}, {"kind": "term", "nodes": nodes, "start": at, "end": at + 1, "restarts": True}]
@@ -100,6 +127,8 @@ IN_ANSWERS = [
     ("COV-3", lambda h, ask: ask["body"]["coverage"]["retired"][next(iter(ask["body"]["coverage"]["covered"]))].append(1)),
     ("COV-4", lose("excluded")), ("COV-5", lose("invalid")), ("LIV-1", lose("behind")), ("ACC-4", lose("declined")),
     ("REM-7", cover_the_departed), ("REM-2", ignore_the_unconfirmed),
+    ("LIV-3", lag_in_policy("no_leaves")), ("LIV-3", lag_in_policy(was_reached=True)), ("LIV-3", lag_in_policy(had_its_peer=True)),
+    ("COV-3", omit_a_list()), ("COV-6", omit_a_list(more=10_000)), ("COV-6", omit_a_list(more=10_000, is_lost=True)),
     ("LIV-1", give_up_early_under_load), ("OPS-2", drop_at_sigterm_after_a_pause),
     ("TIM-1", lambda h, ask: ask.update(handshake=ask["deadline_ms"] / 1000 + 0.2, reader=None)),
     ("FRE-1", go_stale), ("REM-2", revive), ("ACC-1", answer_the_blocked),

@@ -6,7 +6,7 @@ import zlib
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import capacity, contexts, cores, limits, removal_rules, repairs, replacement_rules, steady_size, strain_rules, upgrade_rules, whole_runs
+from . import capacity, contexts, cores, limits, omitted, removal_rules, repairs, replacement_rules, steady_size, strain_rules, upgrade_rules, whole_runs
 from .answer_rules import check_search
 from .history import RECOVERY, merged
 from .lab_rules import nodes, numbers, receipts, replies, the_end
@@ -25,6 +25,8 @@ def searches(path):
         if ask["status"]:
             text = zlib.decompress(ask["body"])
             ask["body"] = json.loads(text) if text.startswith(b"{") else text
+            if ask["status"] == 200:
+                omitted.put_back(path.parent, ask["body"]["coverage"])
         yield ask
 
 
@@ -45,6 +47,8 @@ def check_file(path):
                 tally["sightings with a date"] += row["first_deposited"] is not None
                 tally["sightings of unidentified spectra"] += row["peptide"] is None
             tally["complete answers"] += ask["body"]["status"] == "complete"
+            tally["answers with omitted lists"] += "retired_omitted" in ask["body"]["coverage"]
+            tally["answers whose omitted list was lost"] += bool(omitted.unknown(ask["body"]["coverage"]))
             tally["filtered answers"] += "where" in ask["scope"]
             tally["contexts shown"] += sum(map(len, ask["body"].get("deposits", {}).values()))
             tally["answers at rest"] += ask["stream"] == "sweep"
@@ -60,6 +64,7 @@ def gaps(h, tally):
     yield from (each["what"] for each in h.of("own_error"))
     yield from removal_rules.gaps(h)
     yield from repairs.gaps(h)
+    yield from omitted.gaps(tally)
     yield from replacement_rules.gaps(h)
     yield from limits.gaps(h)
     yield from strain_rules.gaps(h)
@@ -90,7 +95,7 @@ def gaps(h, tally):
 
 
 def workers():
-    return ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork"))
+    return ProcessPoolExecutor(min(12, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork"))
 
 
 def judge(history, report, expected):

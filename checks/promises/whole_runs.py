@@ -52,6 +52,7 @@ def search_files(layout, shared, folder, seed, binary, token):
         for body in batches(written) if written else ():
             ids = [int(result["id"]) if result["id"].isdigit() else result["id"] for result in body["results"]]
             text = json.dumps(body).encode()
+            client.lists.notice(text, chosen[0])
             client.record.note("search", kind="search", stream="run", gateway="the command", researcher=None, options=options, which=ids, scope=scope,
                                began=began, got=got, status=200, length=len(text), body=zlib.compress(text, 1))
         summary = written and {**written, "results": [result["id"] for result in written["results"]], "deposits": None}
