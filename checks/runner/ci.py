@@ -8,13 +8,13 @@ from dataclasses import replace
 
 from . import costs, report, rust_tests
 from .catalogue import FILES, PROBES, ROOT, TARGET, Catalogue
-from .command import check_job, check_jobs, probe_jobs
+from .command import BUILD_LIMIT_S, check_job, check_jobs, probe_jobs
 from .job import Job, Kind, Outcome
 from .schedule import CORES_PER_SET, PLACES_PER_SET
 
 PYTHON, RELEASE = str(TARGET / "python/bin/python"), str(TARGET / "release/spectramesh")
-# These only end a job that hangs, and suit a machine with two cores.
-BUILD_LIMIT_S, TEST_LIMIT_S = 4 * 3600, 1800
+# It only ends a test that hangs, and suits a machine with two cores.
+TEST_LIMIT_S = 1800
 # These must reach a share of good batches, so nothing else runs on their cores.
 OWN_CORES = {"chaos::a_short_run_of_faults_breaks_no_promise": 4, "check-next-level": 12}
 # These programs of Rust tests only compute.

@@ -14,8 +14,11 @@ from .job import Job, Kind
 from .schedule import PLACES_PER_SET
 
 LAST_RELEASE = "bdb559a3"
-PROBE_LIMIT_S, CHECK_LIMIT_S = 400, 1800
+# These only end a job that hangs. A build must also suit a machine with two cores.
+PROBE_LIMIT_S, CHECK_LIMIT_S, BUILD_LIMIT_S = 400, 1800, 4 * 3600
 CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: [], 6: []}
+MISHAPS = ["--mishaps", "--rate", "30"]
+CHECK_SECONDS = {"part-1": 700, "part-2": 700, "part-3": 620, "part-6": 700, "part-5": 300, "upgrade": 200, "upgrade-mishaps": 200, "next-level-mishaps": 200}
 
 
 def share_of(text: str) -> slice:
@@ -81,19 +84,28 @@ def check_job(name: str, flags: list[str], sets: int = 2) -> Job:
     return Job(name, "check", command, usual_seconds=400, places=sets * PLACES_PER_SET, time_limit_s=CHECK_LIMIT_S, kind=Kind.TEST)
 
 
+def seeded_check_job(name: str, flags: list[str], sets: int = 2) -> Job:
+    seed = random.randrange(10_000, 1_000_000)
+    job = check_job(f"check-{name}-seed-{seed}", [*flags, "--seed", str(seed)], sets)
+    return replace(job, usual_seconds=CHECK_SECONDS.get(name, job.usual_seconds))
+
+
 def check_jobs(extent: str | None) -> Iterator[Job]:
     if extent == "short":
         yield check_job("check-short", ["--short"])
     elif extent == "whole":
         for part, flags in CHECK_PARTS.items():
-            seed = random.randrange(10_000, 1_000_000)
             # On four cores, the fixed load of the curators alone fills the mesh.
-            yield check_job(f"check-part-{part}-seed-{seed}", ["--part", str(part), "--seed", str(seed), "--mesh-cores", "8", *flags], sets=3)
+            yield seeded_check_job(f"part-{part}", ["--part", str(part), "--mesh-cores", "8", *flags], sets=3)
         release = str(earlier.binaries({LAST_RELEASE}, TARGET / "earlier").get(LAST_RELEASE, LAST_RELEASE))
-        yield check_job("check-replicates", ["--short", "--replicates", "--seed", str(random.randrange(10_000, 1_000_000)), "--rate", "60"])
-        yield check_job("check-upgrade", ["--upgrade-from", release])
-        yield check_job("check-upgrade-records", ["--upgrade-from", release, "--records"])
-        yield check_job("check-upgrade-mishaps", ["--upgrade-from", release, "--mishaps", "--rate", "30"])
+        yield seeded_check_job("replicates", ["--short", "--replicates", "--rate", "60"])
+        yield seeded_check_job("upgrade", ["--upgrade-from", release])
+        yield seeded_check_job("upgrade-records", ["--upgrade-from", release, "--records"])
+        yield seeded_check_job("upgrade-mishaps", ["--upgrade-from", release, *MISHAPS])
+        upgrade = seeded_check_job("next-level-mishaps", ["--upgrade", str(TARGET / "release/spectramesh-next"), *MISHAPS])
+        command = [sys.executable, "-B", "-m", "checks.next_level"]
+        build = Job("next-level", "build", command, 60, 2 * PLACES_PER_SET, BUILD_LIMIT_S, kind=Kind.BACKGROUND, needs_network=True)
+        yield replace(build, further_jobs=lambda _: [upgrade])
 
 
 def main() -> int | str:
