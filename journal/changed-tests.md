@@ -793,7 +793,7 @@ Each verdict is by somebody who had not written the change. Most changes follow 
 | 99 probes that copy a node's folder | They leave out a draft that the node renames meanwhile. One could not be staged by that race | Staging only, and no second reader |
 | 24 probes that ran 0.3.0 beside a newer release | Deleted. Three new probes show the refusals with the real binary | Only their list was checked |
 
-**Nobody else has read these:** the probes of old data, which now stop the mesh before they upgrade it; the Rust tests that went with the guards for 0.3.0; the deletions in `verdict/tests.rs`, and those of resealing;
+**Nobody else has read these:** the probes of old data, which now stop the mesh before they upgrade it; the Rust tests that went with the guards for 0.3.0, but for those in `names.rs`; the deletions of resealing;
 the new staging of S0's probes, of three probes of `peers` and of the probes that CI's first runs found unstaged; and the stricter forms of T4, T6 and T8.
 
 ## From the witnesses for restarts to the sightings
@@ -852,6 +852,22 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The wire samples of level 16 | A backlog's `busy` is now `line_lag`, with the same bytes | **The test had been right.** The field's meaning had changed within a released level, so the busy share of an aggregator of 0.4.0 passed for a lag. `an_older_aggregators_busy_share_is_no_lag` comes with the fix |
 | The probe of U30 | It holds the last batch back by its size, and not by its place among the requests | As strict, by somebody who did not change it. A batch that the page has split would be held too, and the scene then fails to be staged |
 
+## Deletions since 0.4.0 that had no second reader
+
+The reader wrote none of the product. Each old test was compared with those of 5097b25a, by reading alone.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `verdict/tests.rs`: `the_loser_of_a_race_replaces_the_winner_only_by_its_number` | Deleted | Accepted. A loser no longer gets a number, which `of_two_replacements_one_is_saved_and_the_other_leaves_nothing` requires |
+| The same file: three tests of what a number or a name may replace | Deleted, since `judge_copies` now decides that by scans | Accepted. `a_number_withdraws_no_other_run`, `shared_spectra_or_a_shared_name_alone_replace_nothing` and `a_run_with_other_sources_replaces_the_deposit_that_has_its_spectra` try it on processes. A lost deposit now needs its digest, which is stricter. **A little weaker** in one case: we found no test in which two deposits both have the upload's scans and name |
+| The same file: its two other tests | They follow the new verdicts | As strict |
+| `operating/names.rs` | Two tests and two assertions about what 0.3.0 can read are gone, and so is the one in which its invitation works | Accepted. That release is refused now, and a new test requires that its invitation replaces no key |
+| `half_done_lines.rs`: 15 of its 21 scenes | They went to `earlier_replacements.rs`, `replacing.rs` and `set_aside.rs`, mostly under other names | As strict for the states that remain. `a_replacement_overrules_no_keeping_that_its_sender_has_not_seen` kept its name and only asks for the link, but `a_replacement_that_began_before_a_removal_or_a_keeping_is_refused_and_erased` plays the scene |
+| The same file: two scenes beside a running node of 0.3.0, and one of the notes on sources | Deleted | Accepted. Neither exists now |
+| The same file: `a_revival_by_030_inherits_no_context`, `a_deposit_that_has_outlived_its_replacement_is_like_any_other` and `an_abandoned_replacement_of_a_kept_deposit_inherits_until_it_is_published` | Deleted | **Weaker.** Only a folder of an earlier release can hold these states. Scenes still check which of those deposits are searched and can be withdrawn, but not their contexts, or that an upload is compared with them |
+| `check_a_lab` | It takes a `Room`, and lets a merge fail with `NoRoom`. Every third seed sorts in small runs | As strict for answers, with more cases. The old run has no limit on its room, and would now pass if a merge claimed to lack some. Other tests require their merges to succeed |
+| `plant-bugs`: an outline of an earlier era, a pin of other files, and a retirement without its replacement | The same three mistakes must now fail a scene or a unit test, and no longer a random schedule | As strict for those mistakes: each test must fail by name. **They no longer show that random schedules reach such states,** so a million clean schedules say little about them |
+
 ## Before the release of 0.5.0
 
 | Test | Change | Verdict |
@@ -877,5 +893,9 @@ Those that are not listed only gained cases, moved with their code, or follow a 
 | The parts of the promise check, in `.ci/rest` | Their nodes get eight cores and not four, which the curators' fixed load had filled. The check had always asked for ten cores in all, and got eight. Its loads are shares of the limit that it measures | **Easier,** and accepted by a second reader: twelve cores where its manual asks for ten. No limit or rule has changed |
 | The tests of ticks and of shedding | They first put the ticks under load, and give each offer its size | The same assertions, by a second reader |
 | The simulated operator's adoptions | Seed 33,054,371 of the plan with copies failed. The operator had adopted a copy of a withdrawn scan, about which the curators' API asks first (`curators/adoption_questions.rs`), and the checker blamed an upload of that file which was under way. The operator now adopts no such copy, as was already so for runs. The checker is unchanged | Narrower, and right, by a second reader. The API asks in that case, so the simulation no longer covers a curator who then insists |
-| The simulated operator's lost contexts | Seed 43,034,323. A tip named a confirmed correction, and the disks had only a failed one with the same count and a higher author. The operator took that for a copy, and did not give the context again. A copy must now be that very version, marked as copied or not, or a higher one | The operator helps in one more case, in which no disk has the correction. The lab must still say that it is lost. Not yet checked by a second reader |
-| The simulation's possible contexts | Seed 43,399,628. Without a lost disk, every deposit had to have a context that some upload gave. But an upload that names a deposit gives none, and is a first reading if a restore has undone that record. "No context" is now possible for a file that came so, until a context of it is confirmed | As strict for every other file, and for every confirmed context. Not yet checked by a second reader |
+| The simulated operator's lost contexts | Seed 43,034,323. A tip named a confirmed correction, and the disks had only a failed one with the same count and a higher author. The operator took that for a copy, and did not give the context again. A copy must now be that very version, marked as copied or not, or a higher one | The operator helps in one more case, in which no disk has the correction. The lab must still say that it is lost. **A little weaker,** and accepted by a second reader. It still needs a lost disk and a restore, and a correction that only the tip has must now be reported |
+| The simulation's possible contexts | Seed 43,399,628. Without a lost disk, every deposit had to have a context that some upload gave. But an upload that names a deposit gives none, and is a first reading if a restore has undone that record. "No context" is now possible for a file that came so, until a context of it is confirmed | As strict for every other file, and for every confirmed context, by a second reader. **A little weaker** in one way: it takes the machine's word that the upload replaces nothing, so a machine that overlooked a predecessor would no longer fail this rule |
+| The promise check's rule for a lab with one sound node (LIV-3) | It owed every such lab. Since W230, a node that has missed a change of policy is `behind` until a peer brings it, as `access.md` and the contract say. A lab is now excused only if one of its nodes has a fault, and each of its sound nodes was unreached by a change and has not had 5 s since with a peer that has it. Any reason is excused, since the node with the fault may give it: one that woke was `overloaded` in both runs that met the case | **Weaker** by that case, which the documents require. Three planted breaches hold its edges: a fault that parts no peers, a node that was reached, and 5.1 s with its peer. Written by the checker, and not yet read by another |
+| The promise check's rule for omitted lists (COV-3) | Any `retired_omitted` was a breach, since no run was to retire over 10,000 deposits. With twelve labs, part 6 does so after 470 s, and the check then took every such deposit for searched. Its clients now fetch the lists, and all rules judge the answer with them. An omission is a breach unless there are over 10,000, and so is a wrong count or a list that no gateway gives | The old rule contradicted the contract. As strict below 10,000, with three more planted breaches. Beyond that, the hits of an answer whose list a fault has lost go unjudged, and over 1% of those void the run. Not yet read by another |
+| The promise check's first deposits | The labs are filled side by side, and no longer in turn, which took five minutes of part 4 | The same files and rules |
+| The upgrades in `.ci/rest` | They get new seeds. That to the made-up level, with mishaps, runs among the other jobs on eight cores, and no longer first on all | The same rules, on fewer cores |
