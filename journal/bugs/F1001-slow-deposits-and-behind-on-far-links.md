@@ -32,7 +32,19 @@ Those that remain are at four labs, whose withdrawals took over 10 s too. The fi
 It had the pin's deposits and more retirements, and refused at once. So its list of retirements no longer began with the pin's: it takes their order from the restored directory, and a pin names them by their order.
 It would have to keep its old order and index until every gateway has the new era. We did not touch that in the code that erases deposits.
 
+## In 0.5.0
+
+Part 4 of the promise check first ran whole on 5097b25a, with seed 8204 and eight cores for the nodes. **It fails by this bug, also in its warm-up without a fault.** 58 changes at healthy labs failed or took over 10 s, and the longest that we read took 18 s.
+
+| Change that succeeded, faults included | Count | Median | Over 10 s |
+|---|---|---|---|
+| A new deposit | 6,650 | 2.2 s | 12 |
+| A replacement | 1,111 | 3.2 s | 22 |
+| A withdrawal | 1,882 | 3.6 s | 51 |
+
+Each lab is offered over five changes a second there. Some of the slow ones came while half of the cores were idle, so they wait for trips and not for CPU. We did not trace which trips.
+
 ## Tests
 
-Only those seeds show it. We restored five replicas three times among eight idle labs on `global`, and all 300 answers from 5 s after each start were complete.
+Only those seeds show the labs that are `behind`. We restored five replicas three times among eight idle labs on `global`, and all 300 answers from 5 s after each start were complete.
 So were all 479, at every gateway, when each lab had also withdrawn two deposits out of order since the backup. It may need deposits to be under way.
