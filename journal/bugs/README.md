@@ -102,6 +102,9 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W492 | [A restoration gave back a replaced deposit's withdrawal without its replacement](W492-restoration-withdraws-without-publishing.md) |
 | W493 | [A peer took a record without its context, and the deposit was searched without one](W493-record-travels-without-its-context.md) |
 | W494 | [An interrupted withdrawal passed for a replacement, and a sound lab was `damaged`](W494-interrupted-withdrawal-passes-for-a-replacement.md) |
+| W495 | [Disks of an abandoned history brought a withdrawn run back, and the lab did not say so](W495-abandoned-disks-revive-a-run-in-silence.md) |
+| W550 | [A tip with other files counted as a witness of an old backup's numbers](W550-tip-of-other-files-counts-as-a-witness.md) |
+| W551, W552, W553, W554, W555 | [What a lab did wrong when disks of an abandoned history came back](W551-keeping-erases-the-last-reading.md) |
 | W496, W497 | [A lone node that had lost an unpublished file could stay behind](W496-lab-stays-behind-a-lost-file.md) |
 | W498 | [After a node had lost its keys, the directory could keep a context that nobody could open](W498-context-is-not-sealed-again.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |

@@ -30,9 +30,12 @@ So a live reading behind a withdrawal that still stands is from another history.
 The tip keeps the standing withdrawals, and gives them back to the ledger at the start. That replaces both rules of [W242](W242-abandoned-disks-revive-a-run.md).
 A replacement in a run that was once withdrawn takes one more confirmation. No other deposit does.
 
+The directory opens no loss again that has been accepted. If an earlier acceptance has named that very number, the lab therefore retires the deposit, which erases nothing. A third mark tells that from an acceptance of this report. Seed 50,311,710 of the new plan found the case.
+
 Withdrawals by 0.4.0 have no such mark. They call off only the replacements whose links they have ended.
 
 ## Tests
 
 `nor_does_a_revival_that_follows_the_withdrawal_of_another_history` brings back the disks with the directory, the disks alone, whole machines, and the first history's directory.
 The new plan `they_do_so_too_if_abandoned_histories_come_back` moves whole labs between their histories.
+It fails at 2 of 5,000 seeds if all eras leave the same mark. `nor_does_one_whose_number_an_earlier_acceptance_has_named` has the last case.

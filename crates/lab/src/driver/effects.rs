@@ -153,14 +153,14 @@ impl Effects {
                 Event::Offered { peer, digest, kept: outcome.ok() }
             }
             Action::Fetch(peer, digest) => {
-                let mut outcome = peers[peer].fetch(digest).await;
-                // A peer that has another reading lacks the deposit, and the next must be asked.
-                if let (Ok(true), Some(recorded)) = (&outcome, progress.recorded_reading(&digest)) {
-                    let checking = storage.blocking(move |disk| {
-                        disk.library.require_reading(&digest, recorded.provenance);
-                        disk.library.holds(&digest)
-                    });
-                    outcome = Ok(checking.await);
+                // The log's own file may have been rejected for a record that has given way since.
+                let mut outcome = Ok(true);
+                if !self.holds_as_recorded(digest, progress).await {
+                    outcome = peers[peer].fetch(digest).await;
+                    // A peer that has another reading lacks the deposit, and the next must be asked.
+                    if outcome == Ok(true) {
+                        outcome = Ok(self.holds_as_recorded(digest, progress).await);
+                    }
                 }
                 progress.file(digest);
                 Event::Fetched(outcome)
@@ -239,6 +239,15 @@ impl Effects {
         progress.tell(Event::Bars { era, digests, was_confirmed });
         progress.tell(Event::Losses(losses));
         Ok(page)
+    }
+
+    async fn holds_as_recorded(&self, digest: Digest, progress: &impl ProgressSink) -> bool {
+        let recorded = progress.recorded_reading(&digest);
+        let checking = self.storage.blocking(move |disk| {
+            recorded.iter().for_each(|it| disk.library.require_reading(&digest, it.provenance));
+            disk.library.holds(&digest)
+        });
+        checking.await
     }
 
     async fn describe(

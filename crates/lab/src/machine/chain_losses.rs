@@ -7,9 +7,10 @@
 //!   confirmed, and nothing tells which was the later.
 
 use directory::{DepositPage, Losses, Sighting};
+use library::Digest;
 
 use super::inventory::Inventory;
-use super::marks::{Mark, run_link};
+use super::marks::{Mark, name_of, run_link};
 
 pub fn has_any(inventory: &Inventory, page: &DepositPage) -> bool {
     inventory.chains().replaced_by_nothing().next().is_some()
@@ -17,9 +18,9 @@ pub fn has_any(inventory: &Inventory, page: &DepositPage) -> bool {
 }
 
 /// A confirmed directory's own records were looked at when it got them.
-fn revived(inventory: &Inventory, page: &DepositPage) -> impl Iterator<Item = Sighting> {
+fn revived(inventory: &Inventory, page: &DepositPage) -> impl Iterator<Item = (u32, Digest)> {
     let after = if page.is_confirmed { page.count } else { 0 };
-    inventory.chains().live_despite_withdrawal(after).map(Sighting::Removal)
+    inventory.chains().live_despite_withdrawal(after).map(|it| (it.number, it.digest))
 }
 
 /// One that the directory must still hear of in this era. Once it has, a run without a reading counts
@@ -29,8 +30,10 @@ pub fn unreported(
     losses: &Losses,
     page: &DepositPage,
 ) -> Option<Sighting> {
-    let known = || losses.open().chain(losses.closed());
-    let reported = || known().filter(|loss| loss.era == page.era).map(|loss| loss.what);
+    let reported = || {
+        let all = losses.open().chain(losses.closed());
+        all.filter(|loss| loss.era == page.era).map(|loss| loss.what)
+    };
     let count = inventory.ledger().count();
     for old in Vec::from_iter(inventory.chains().replaced_by_nothing()) {
         if !reported().any(|it| matches!(it, Sighting::Deposits(it) if it.deposits > count)) {
@@ -38,5 +41,19 @@ pub fn unreported(
         }
         inventory.ledger_mut().mark(Mark::Closed(run_link(&old)));
     }
-    revived(inventory, page).find(|&lost| known().all(|it| it.what != lost))
+    for (number, file) in Vec::from_iter(revived(inventory, page)) {
+        let (lost, asked) = (Sighting::Removal(number), Mark::Questioned(name_of(&file)));
+        let ledger = inventory.ledger_mut();
+        if losses.closed().all(|it| it.what != lost) {
+            ledger.mark(asked);
+            if losses.open().all(|it| it.what != lost) {
+                return Some(lost);
+            }
+        } else if !ledger.marks().has_exactly(asked) {
+            // That loss was accepted before the file came back, and cannot be opened again.
+            tracing::error!(deposit = number, "retiring a deposit whose run has been withdrawn");
+            ledger.mark_retired(&file);
+        }
+    }
+    None
 }

@@ -67,7 +67,6 @@ pub fn build(
         withdrawn: unrecorded_withdrawals(ledger.withdrawn(), inventory, page),
         ..Restoration::default()
     };
-    lost.retired.extend(inventory.chains().to_retire_again());
     files.retain(|FileDescription { deposit, .. }| {
         // A replacement gets a new number only by a commit.
         let is_known = ledger.number_of(&deposit.digest).is_some();

@@ -4,9 +4,8 @@ use directory::Era;
 use library::Digest;
 use spectra::{ShortDigest, shorten};
 
-use super::chains::RunWithdrawal;
 use super::inventory::Inventory;
-use super::marks::{Mark, run_link};
+use super::marks::{Mark, RunWithdrawal, run_link};
 
 /// Calls off the replacements of these files that are under way, also at a node of 0.4.0.
 pub fn close_run(files: &[Digest], era: Era, inventory: &mut Inventory) {

@@ -85,7 +85,7 @@ use search::{Decisions, Lease, PolicyVersion};
 use spectra::{Provenance, ShortDigest};
 
 pub use self::agreements::Agreement;
-pub use self::chains::{RunWithdrawal, successor};
+pub use self::chains::successor;
 pub use self::contexts::{ListedContext, VersionedContext};
 use self::directory_reconciler::DirectoryReconciler;
 pub use self::dispute::name_of_side;
@@ -94,7 +94,7 @@ pub use self::ledger::Fact;
 use self::ledger::Ledger;
 pub use self::listing::Listing;
 use self::loss_reporter::LossReporter;
-pub use self::marks::Mark;
+pub use self::marks::{Mark, RunWithdrawal};
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;

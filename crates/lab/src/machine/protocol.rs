@@ -10,9 +10,9 @@ use search::{CatchUpHint, Decisions, PolicyEdit};
 use serde::{Deserialize, Serialize};
 use spectra::{History, Provenance};
 
-use super::chains::RunWithdrawal;
 use super::contexts::VersionedContext;
 use super::ledger::Fact;
+use super::marks::RunWithdrawal;
 use super::refusal::Refusal;
 use super::submission::Submission;
 use super::sync_message::SyncMessage;

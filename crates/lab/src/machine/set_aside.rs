@@ -73,12 +73,18 @@ impl SetAsideReview {
             });
             let closed = link.filter(|&it| chains.is_closed(it));
             let skipped = link.and_then(|it| chains.skipped_by(digest, it));
+            let next = link.filter(|&it| chains.is_called_off(digest, it)).and_then(|_| {
+                let is_kept = |it| inventory.ledger().marks().has_exactly(Mark::Kept(it));
+                chains.links_to(digest, false).find(|&it| !is_kept(it))
+            });
             if is_displaced && is_free && inventory.unnumbered.offer_for_adoption(digest) {
                 turn.wake_at = Some(turn.now.monotonic);
             } else if is_obsolete
                 || !has_loss
                     && (is_unwanted || is_of_withdrawn_file(provenance, is_displaced, inventory))
             {
+                // In a history that was lost, it may have been replaced in its turn.
+                next.into_iter().for_each(|it| inventory.ledger_mut().mark(Mark::Closed(it)));
                 self.discarder.add(digest);
                 self.reviewed = None;
             } else if let Some(link) = closed {

@@ -12,9 +12,8 @@ use directory::ContextVersion;
 use library::Digest;
 use spectra::History;
 
-use super::chains::RunWithdrawal;
 use super::ledger::Ledger;
-use super::marks::Mark;
+use super::marks::{Mark, RunWithdrawal};
 use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
 use super::turn::Turn;

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{DepositPage, LINK_STEM, replacement_link};
+use directory::{DepositPage, LINK_STEM, Losses, Sighting, closing_of, replacement_link};
 use library::Digest;
 use rand::prelude::*;
 use search::Member;
@@ -38,6 +38,8 @@ struct Run {
     withdrawal: Option<u32>,
     /// The marks that ended its links then.
     ends: Vec<Mark>,
+    /// The files that were on the lab's disks at that withdrawal.
+    held: BTreeSet<Digest>,
     /// The lab was called damaged for lost deposits, and one of them was a reading of it.
     was_reported_lost: bool,
     /// The directory has shown it with no reading that is searched.
@@ -173,12 +175,17 @@ impl World {
                         .chain(0x8000..0x8008)
                         .map(move |generation| replacement_link(&file, generation))
                 });
-                let ends = Vec::from_iter(
+                let mut ends = Vec::from_iter(
                     links.map(Mark::Ended).filter(|it| machine.has_bar(&it.packed())),
                 );
+                let standing = world.nodes[node].tip.iter().flat_map(|it| it.standing.iter());
+                let own = standing.filter(|it| ends.contains(&Mark::Ended(it.link)));
+                ends.extend(Vec::from_iter(own.map(|it| Mark::Withdrawal(*it))));
+                let held = world.labs[lab].iter().flat_map(|&it| world.nodes[it].disk.files.keys());
+                let held = held.copied().collect();
                 let model = world.run_at(node, run);
                 if model.revivals == revivals {
-                    (model.withdrawal, model.ends) = (Some(losses), ends);
+                    (model.withdrawal, model.ends, model.held) = (Some(losses), ends, held);
                 }
             }
             Err(Refusal::Replaced(..)) => world.count("replaced deposits named"),
@@ -211,12 +218,16 @@ impl World {
         }
     }
 
-    /// A replacement leaves a withdrawal too, so that of a run is lost with the ends of its links.
+    /// A replacement leaves a withdrawal too, so that of a run is lost with the ends of its links, or
+    /// with the mark that tells it from another history's.
     pub fn drop_lost_run_withdrawals(&mut self, lab: usize) {
         let bars = self.directory.state.bars_after(LabId(lab as u32), None).unwrap_or_default();
         let is_kept = |mark: &Mark| {
-            let has_it =
-                |&it: &NodeId| self.nodes[it].disk.synced_ledger.contains(&Fact::Marked(*mark));
+            let has_it = |&id: &NodeId| {
+                let mut standing = self.nodes[id].tip.iter().flat_map(|it| it.standing.iter());
+                self.nodes[id].disk.synced_ledger.contains(&Fact::Marked(*mark))
+                    || standing.any(|it| Mark::Withdrawal(*it) == *mark)
+            };
             bars.contains(&mark.packed()) || self.labs[lab].iter().any(has_it)
         };
         let lost = self.chains.of(lab).filter(|(_, run)| !run.ends.iter().all(is_kept));
@@ -235,8 +246,17 @@ impl World {
         }
     }
 
-    /// The lab is damaged until a curator has said whether this deposit is to be removed.
-    pub fn note_reported_revival(&mut self, node: NodeId, number: u32) {
+    /// The lab is damaged until a curator has said whether these deposits are to be removed.
+    pub fn note_reported_revivals(&mut self, node: NodeId) {
+        let losses = self.directory.state.losses_of(LabId(self.nodes[node].lab as u32));
+        for loss in Losses::from_iter(losses).open() {
+            if let Sighting::Removal(number) = loss.what {
+                self.note_reported_revival(node, number);
+            }
+        }
+    }
+
+    fn note_reported_revival(&mut self, node: NodeId, number: u32) {
         let (lab, running) = (self.nodes[node].lab, self.nodes[node].running.as_ref());
         let record = running.and_then(|it| it.machine.records_after(number - 1).next());
         let replacement = record.filter(|it| it.reading.provenance.replaces.is_some());
@@ -325,8 +345,23 @@ impl World {
                 && !history.contains(digest)
                 && file.provenance.replaces.is_some_and(names_no_record)
         };
+        // See "Nor does it erase a revival" there.
+        let bars = self.directory.state.bars_after(LabId(lab as u32), None).unwrap_or_default();
+        let is_spared = |file: &Digest| {
+            let mut links = disks().filter_map(|disk| disk.reading_of(file)?.replaces);
+            let is_open =
+                |it: ShortDigest| it[LINK_STEM] >= 0x80 && !bars.contains(&closing_of(&it));
+            losses > 0
+                && (self.directory.has_retired(lab, file).is_some()
+                    && page.withdrawn.iter().all(|&it| history[it as usize - 1] != *file)
+                    || !history.contains(file) && links.any(is_open))
+        };
         self.chains.of(lab).find_map(|(number, run)| {
-            let is_gone = |it| run.withdrawal == Some(losses) && run.digests.contains(it);
+            let is_gone = |it| {
+                run.withdrawal == Some(losses)
+                    && run.digests.contains(it)
+                    && (run.held.contains(it) || !is_spared(it))
+            };
             let stays = |file: &Digest| {
                 disks().filter_map(|disk| disk.files.get_key_value(file)).any(|it| is_unrelated(&it))
             };

@@ -149,10 +149,16 @@ impl World {
         machine.set_aside().filter(is_of_no_run).any(is_copy)
     }
 
+    /// The node compares a file that has lost its number, before it adopts that.
+    pub fn note_adoption(&mut self, node: NodeId, file: Digest) {
+        let all = self.nodes[node].running.iter_mut().flat_map(|it| it.uploads.values_mut());
+        all.filter(|it| it.upload.bytes == file).for_each(|it| it.is_outrun = true);
+    }
+
     /// The uploads for whose sake a node may be recording this deposit.
     pub fn uploads_of(&self, node: NodeId, digest: &Digest) -> Vec<ModelUpload> {
         let all = self.nodes[node].running.iter().flat_map(|it| it.uploads.values());
-        all.filter(|it| it.upload.bytes == *digest).cloned().collect()
+        all.filter(|it| it.upload.bytes == *digest && !it.is_outrun).cloned().collect()
     }
 
     /// The directory has just given the deposit a new number.
@@ -161,7 +167,7 @@ impl World {
             return;
         }
         let (page, promises) = (self.directory.page(lab).unwrap(), &self.promises[lab]);
-        let fault_of = |ModelUpload { upload, confirmed, lacked }: &ModelUpload| {
+        let fault_of = |ModelUpload { upload, confirmed, lacked, .. }: &ModelUpload| {
             let Answer { beside, revive, replace, .. } = &upload.answer;
             let mut others = page.deposits.iter().filter(|it| it.digest != digest);
             others.find_map(|old| {

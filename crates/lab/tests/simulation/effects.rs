@@ -75,7 +75,10 @@ impl World {
             ),
             Action::Change(change) => self.call_directory(
                 host,
-                move |world| world.serve_change(lab, change).inspect(|_| world.after_change(id)),
+                move |world| {
+                    world.note_reported_revivals(id);
+                    world.serve_change(lab, change).inspect(|_| world.after_change(id))
+                },
                 move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
             ),
             Action::RecordLosses(era, seen) => self.record_losses(id, era, seen),
@@ -190,6 +193,7 @@ impl World {
             }
             Action::CompareScans(digest, all) => {
                 let found = self.copies.compare(&digest, all);
+                self.note_adoption(id, digest);
                 self.on_disk(id, move |world| world.send(id, Event::ScansCompared(Ok(found))));
             }
             Action::SaveLedger { .. } if is_full => {
@@ -376,6 +380,7 @@ impl World {
     }
 
     fn fetch(&mut self, id: NodeId, peer: PeerId, digest: Digest) {
+        self.after(ms(0), Host::Node(id), move |world| world.require_recorded_reading(id, digest));
         let other = self.nodes[id].peers[peer];
         let serve = move |world: &mut World, caller| {
             let node = &mut world.nodes[other];

@@ -9,6 +9,7 @@ use search::{CatchUpHint, EraId};
 use spectra::LabId;
 use spectramesh_lab::machine::{Event, Fact};
 
+use crate::chains::RUNS;
 use crate::directory_host::member;
 use crate::disk::Disk;
 use crate::world::{Act, Host, NodeId, World, ms, trace};
@@ -88,6 +89,15 @@ impl World {
 
     /// Whole labs go back and forth between their histories, and work on in each.
     pub fn plan_abandoned_histories(&mut self, length: Duration) {
+        for turn in 0..self.random.random_range(0..60) {
+            let time = length.mul_f64(self.random.random());
+            let acts: [Act; 2] = [
+                |world, node| world.send_run(node, RUNS[0], false),
+                |world, node| world.withdraw_run(node, RUNS[0]),
+            ];
+            let (act, node) = (acts[turn % 2], *self.labs[0].choose(&mut self.random).unwrap());
+            self.after(time, Host::Outside, move |world| world.at_node(node, act));
+        }
         for _ in 0..self.random.random_range(2..5) {
             let times = [(); 3].map(|()| length.mul_f64(self.random.random()));
             self.after(times[0], Host::Outside, World::back_up);

@@ -201,7 +201,8 @@ impl World {
             Request::Upload(upload) => {
                 let confirmed = self.promises[*lab].receipts.iter().map(|it| it.1).collect();
                 let (upload, lacked) = (*upload.clone(), BTreeSet::new());
-                running.uploads.insert(request_id, ModelUpload { upload, confirmed, lacked });
+                let model = ModelUpload { upload, confirmed, lacked, is_outrun: false };
+                running.uploads.insert(request_id, model);
             }
             Request::Deposit(it) => running.requested.extend([it.deposit.digest]),
             Request::Adopt => {

@@ -4,10 +4,14 @@ use directory::{Dispute, Side};
 use spectramesh_lab::machine::{Health, Request, name_of_side};
 
 use crate::checker::Promises;
-use crate::world::{World, trace};
+use crate::world::{NodeId, World, trace};
+
+/// A node that was cut off may wait out a read of the directory, and pause, before it hears its peers.
+const SECONDS_TO_LOOK_AGAIN: u32 = 6;
 
 impl World {
-    pub fn settle_disputes(&mut self, lab: usize) {
+    /// The faults ended so many `seconds` ago.
+    pub fn settle_disputes(&mut self, lab: usize, seconds: u32) {
         for node in self.labs[lab].clone() {
             let status = &self.nodes[node].running.as_ref().unwrap().status;
             let Some(dispute @ Dispute { number, in_directory, in_ledger }) = status.dispute else {
@@ -18,14 +22,22 @@ impl World {
             let promises = &self.promises[lab];
             let has_receipt =
                 |file| promises.receipts.iter().any(|it| (it.0, it.1) == (number, file));
-            assert!(
-                promises.has_lost_a_tip
-                    || promises.has_lost_a_disk
-                    || self.directory.tails.was_any_restored(),
-                "an ordinary restore needs an operator"
-            );
+            if !(promises.has_lost_a_tip
+                || promises.has_lost_a_disk
+                || self.directory.tails.was_any_restored())
+            {
+                assert!(seconds < SECONDS_TO_LOOK_AGAIN, "an ordinary restore needs an operator");
+                continue;
+            }
             // A real operator is shown only the first number that differs.
+            let has_other = |&peer: &NodeId| {
+                let machine = &self.nodes[peer].running.as_ref().unwrap().machine;
+                machine.record_by_number(number).is_some_and(|it| it.digest != in_ledger)
+            };
+            let peers = &self.nodes[node].peers;
             let is_directorys = match in_directory == in_ledger {
+                // The lab refuses a side that no second node takes, and names this way out.
+                false if seconds > 30 && !peers.is_empty() && peers.iter().all(has_other) => true,
                 true => self.does_directory_keep_more(node),
                 false => has_receipt(in_directory),
             };

@@ -2,9 +2,10 @@
 
 use directory::{Command, LabChange};
 use spectra::{LabId, Provenance, Revision};
-use spectramesh_lab::machine::{DepositName, Event, Refusal, Request, Upload};
+use spectramesh_lab::machine::{ContextOf, DepositName, Event, Refusal, Request, Upload};
 
 use crate::files::{PRECURSORS, describe_as, digest};
+use crate::node::Node;
 use crate::replacing::giving;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
@@ -254,4 +255,38 @@ fn an_interrupted_withdrawal_of_a_run_is_no_lost_replacement() {
     world.run_for(ms(15_000));
     assert_eq!(world.published(), (2, vec![1, 2]), "the scene did not come about");
     assert_eq!(world.directory.state.losses_of(LabId(0)), []);
+}
+
+/// The restore sets the count of the nodes' starts back, and with it the epoch of later versions.
+#[test]
+fn a_failed_correction_from_before_a_restore_outranks_no_confirmed_one() {
+    let mut failed_writes = 0;
+    for cut_after in (0..400).step_by(10) {
+        let mut world = lab_of(3);
+        world.save([1]);
+        let (backup, _) = world.back_up_all();
+        world.stop_node(0, false);
+        world.start_lab();
+        world.begin_correcting("mouse");
+        world.run_for(ms(cut_after));
+        for other in [Host::Node(1), Host::Node(2), Host::Directory] {
+            world.cuts.insert((Host::Node(0), other), world.now + ms(60_000));
+        }
+        world.run_for(ms(1000));
+        let has_it = |node: &Node| node.disk.context_of(&digest(1)).is_some();
+        failed_writes += u32::from(world.nodes.iter().map(has_it).eq([true, false, false]));
+        world.stop_node(0, false);
+        world.directory.restore(backup);
+        world.directory.begin_era();
+        world.run_for(ms(5000));
+        let (name, human) = (DepositName { number: 1, digest: Some(digest(1)) }, giving("human"));
+        let correction = Request::SetContext(ContextOf::Deposit(name, None), human.context.clone());
+        let reply = world.reply_to(1, correction);
+        world.run_for(ms(10_000));
+        reply.take().unwrap().unwrap();
+        world.cuts.clear();
+        world.start_lab();
+        assert_eq!(world.context_of_file(1), human.context);
+    }
+    assert!(failed_writes > 0, "the scene did not come about");
 }

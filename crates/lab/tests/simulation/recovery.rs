@@ -41,7 +41,7 @@ impl World {
             if second > SECONDS_TO_FIND_CONTEXTS {
                 (0..self.labs.len()).for_each(|lab| self.give_lost_contexts_again(lab));
             }
-            (0..self.labs.len()).for_each(|lab| self.settle_disputes(lab));
+            (0..self.labs.len()).for_each(|lab| self.settle_disputes(lab, second));
             (0..self.labs.len()).for_each(|lab| self.accept_losses(lab));
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };

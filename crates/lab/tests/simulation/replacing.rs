@@ -180,6 +180,35 @@ fn a_later_disk_brings_back_the_replacements_of_a_run_that_was_left_alone() {
     }
 }
 
+/// Those disks have withdrawn the deposit that was kept, so its replacements are all that is left.
+#[test]
+fn and_those_of_a_deposit_that_was_kept_since() {
+    for (mut world, restarts_directory) in worlds().zip([false, true].into_iter().cycle()) {
+        world.save([1]);
+        assert_eq!(world.find_a_later_disk(World::keep_first_deposit, restarts_directory), [1, 2]);
+    }
+}
+
+#[test]
+fn a_deposit_that_was_kept_is_not_searched_beside_a_replacement_that_a_tip_calls_published() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 1) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        let link = world.link_to_file(1);
+        world.begin_replacing(0, link, 2, "");
+        world.run_until(|it| it.nodes[0].disk.remembers(&[1, 2].map(digest)));
+        let unpublished = world.copy_disks();
+        world.run_for(ms(3000));
+        let later = world.copy_disks();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.keep_first_deposit();
+        world.nodes.iter_mut().zip(later).for_each(|(node, it)| node.tip = it.tip);
+        world.start_lab_on(unpublished);
+        assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
 #[test]
 fn a_replacement_that_began_before_a_removal_or_a_keeping_is_refused_and_erased() {
     let ends: [fn(&mut World); 3] = [
@@ -197,6 +226,22 @@ fn a_replacement_that_began_before_a_removal_or_a_keeping_is_refused_and_erased(
         assert!(world.nodes.iter().all(|node| !node.disk.files.contains_key(&digest(2))));
         world.replace(1, 2);
         assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
+/// A restore has lost the record of file 2, after its node had taken file 3 for it.
+#[test]
+fn so_is_a_replacement_of_that_replacement() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.extend([1, 2, 3].map(digest));
+        for (old, new) in [(1, 2), (2, 3)] {
+            let replaces = Some(directory::replacement_link(&digest(old), 0));
+            let file = (digest(new), Provenance { replaces, ..Default::default() });
+            world.store_file(0, file, |_, _| ());
+        }
+        world.withdraw_number(1, None);
+        assert!(world.nodes[0].disk.files.is_empty());
     }
 }
 

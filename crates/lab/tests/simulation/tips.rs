@@ -2,8 +2,9 @@
 
 use directory::{Losses, Sighting};
 use spectra::LabId;
-use spectramesh_lab::machine::Health;
+use spectramesh_lab::machine::{Health, Request};
 
+use crate::chains::RUNS;
 use crate::disk::Disk;
 use crate::files::digest;
 use crate::two_histories::{EMPTY, worlds};
@@ -167,6 +168,45 @@ fn nor_does_a_revival_that_follows_the_withdrawal_of_another_history() {
         world.run_for(ms(12_000));
         assert_eq!((world.open_losses(), world.published()), (vec![], (2, vec![1])));
         assert_eq!(world.first_machine().status().health, Health::Sound);
+    }
+}
+
+#[test]
+fn nor_does_one_whose_number_an_earlier_acceptance_has_named() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.extend([1, 2].map(digest));
+        let (backup, earlier) = world.back_up_all();
+        world.withdraw_number(1, None);
+        world.replace(1, 2);
+        let abandoned = world.copy_disks();
+        world.withdraw_number(2, None);
+        world.go_back_with_tips(backup, earlier);
+        world.start_lab();
+        assert!(world.open_losses().contains(&Sighting::Removal(2)));
+        world.ask(Request::WithdrawFile(digest(1)));
+        world.accept_losses(0);
+        world.start_lab_on(abandoned);
+        assert_eq!(world.directory.page(0).unwrap().retired, [1, 2]);
+    }
+}
+
+/// No tip says that the replacement was published. The directory is checked after each change.
+#[test]
+fn later_disks_give_a_confirmed_directory_no_retirement_without_its_replacement() {
+    for mut world in worlds() {
+        world.send_run(0, RUNS[0], false);
+        world.run_for(ms(3000));
+        let (backup, earlier) = world.back_up_all();
+        while world.published().1.is_empty() {
+            world.send_run(0, RUNS[0], false);
+            world.run_for(ms(3000));
+        }
+        let later = world.copy_disks();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.start_lab_on(later);
+        assert_eq!(world.published(), (2, vec![1]));
     }
 }
 

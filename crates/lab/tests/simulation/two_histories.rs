@@ -520,3 +520,23 @@ fn a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one() {
     }
     assert!(seen > 0, "the scene did not come about");
 }
+
+#[test]
+fn the_directorys_side_can_be_kept_at_the_only_node_that_has_the_other() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 2) {
+        let empty = world.copy_disks();
+        world.save([1]);
+        let abandoned = world.copy_disks();
+        world.go_back(EMPTY, Some(empty));
+        world.start_lab();
+        world.deposit(0, digest(2));
+        world.run_until(|it| it.nodes[1].disk.remembers(&[digest(2)]));
+        let (backup, disks) = world.back_up_all();
+        world.go_back(backup, Some(vec![abandoned[0].clone(), disks.unwrap().remove(1)]));
+        world.start_lab();
+        assert!(world.first_machine().status().dispute.is_some());
+        world.request(0, Request::Settle { number: 1, keep: digest(2) }, |_, _| ());
+        world.run_for(ms(30_000));
+        assert_eq!(world.directory.present_history(0), [2, 1].map(digest));
+    }
+}

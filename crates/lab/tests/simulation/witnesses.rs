@@ -147,11 +147,7 @@ impl World {
             if losses.open().any(|it| matches!(it.what, Sighting::Deposits(_))) {
                 world.note_reported_loss(lab.0 as usize);
             }
-            for loss in losses.open() {
-                if let Sighting::Removal(number) = loss.what {
-                    world.note_reported_revival(id, number);
-                }
-            }
+            world.note_reported_revivals(id);
             let is_judged = reply.iter().all(|(_, mark)| *mark != LossMark::Suspected);
             let unjudged = DirectoryError::Unavailable("it cannot compare yet".into());
             is_judged.then(|| Losses::from_iter(reply)).ok_or(unjudged)

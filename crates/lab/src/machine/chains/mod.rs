@@ -22,9 +22,8 @@ use library::Digest;
 use spectra::{ShortDigest, shorten};
 
 pub use self::earlier_releases::is_link_to;
-pub use self::withdrawals::RunWithdrawal;
 use super::ledger::Ledger;
-use super::marks::{DigestStart, Mark, run_link};
+use super::marks::{DigestStart, Mark, name_of, run_link};
 use super::refusal::Refusal;
 
 /// The bytes of a link that name the replaced deposit.
@@ -193,8 +192,8 @@ impl<'a> Chains<'a> {
         let is_meant = !earlier_releases::is_link_to(link, old) || self.was_meant(new, old);
         // A restore has freed the digest that it names, and a later reading has got that.
         let is_later = old.number > new.number && self.later(new.digest).contains(&old);
-        (is_meant && !is_later && !self.is_ended(link) && !self.spares(new, old, u32::MAX))
-            .then_some(old)
+        let is_barred = self.is_ended(link) && !self.is_keeping_void(link, old);
+        (is_meant && !is_later && !is_barred && !self.spares(new, old, u32::MAX)).then_some(old)
     }
 
     /// The records that name this very file.
@@ -313,7 +312,20 @@ impl<'a> Chains<'a> {
         let is_run_ended = |old: &RecordedDeposit| {
             !is_link_to(link, old) && !is_revival(link) && self.is_ended(run_link(&old.digest))
         };
-        self.is_ended(link) || self.named_by(new, link).is_some_and(is_run_ended)
+        let old = self.named_by(new, link);
+        self.is_ended(link) && !old.is_some_and(|old| self.is_keeping_void(link, old))
+            || old.is_some_and(is_run_ended)
+    }
+
+    /// Whether one history has kept `old` by closing this link, and another has published its
+    /// replacement. That may be all that is left of the run, and cannot be called off.
+    fn is_keeping_void(self, link: ShortDigest, old: &RecordedDeposit) -> bool {
+        let marks = self.ledger.marks();
+        marks.has_exactly(Mark::Kept(link))
+            && (marks.has_exactly(Mark::Replaced(name_of(&old.digest)))
+                || self.user_of(link).is_some_and(|it| it.number <= self.ledger.published()))
+            && !self.is_closed(run_link(&old.digest))
+            && self.replacements(old.digest).filter_map(link_of).all(|it| self.is_ended(it))
     }
 
     /// What the file `new` must have in `replaces` to replace `old`. A deposit that is gone needs the

@@ -6,30 +6,15 @@
 //! [commit](crate::machine::requests::commit) secures before it sends its record. A live reading
 //! behind one that stands is [reported](crate::machine::chain_losses).
 
-use directory::{Era, RecordedDeposit};
+use directory::RecordedDeposit;
 use library::Digest;
-use serde::{Deserialize, Serialize};
 use spectra::ShortDigest;
 
 use super::{Chains, is_link_to, link_of, reach, stem};
 use crate::machine::ledger::Ledger;
-use crate::machine::marks::{Mark, start_of};
-
-/// Tips hold this type.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RunWithdrawal {
-    /// The link of the revivals that it has called off.
-    pub link: ShortDigest,
-    /// A hash of that and of its era. No two histories share an era.
-    pub tag: [u8; 4],
-}
+use crate::machine::marks::{Mark, RunWithdrawal, start_of};
 
 impl RunWithdrawal {
-    pub fn new(link: ShortDigest, era: Era) -> RunWithdrawal {
-        let hash = blake3::hash(&[&link[..], &era.number().to_le_bytes()].concat());
-        RunWithdrawal { link, tag: start_of(hash.as_bytes()) }
-    }
-
     fn overriding(self) -> Mark {
         Mark::Overridden(start_of(blake3::hash(&[&self.link[..], &self.tag].concat()).as_bytes()))
     }
@@ -73,7 +58,7 @@ impl<'a> Chains<'a> {
     }
 
     /// The live deposits beyond this number that a standing withdrawal has not known.
-    pub fn live_despite_withdrawal(self, after: u32) -> impl Iterator<Item = u32> {
+    pub fn live_despite_withdrawal(self, after: u32) -> impl Iterator<Item = &'a RecordedDeposit> {
         // Release 0.4 overrides nothing when it revives a run.
         let is_excused = move |new: &RecordedDeposit, link| {
             self.predecessor(new).is_some_and(|old| is_link_to(link, old)) && !self.is_ended(link)
@@ -86,6 +71,6 @@ impl<'a> Chains<'a> {
                     && self.would_defy_a_withdrawal(new.digest, link)
             })
         };
-        self.ledger.records_after(after).filter(defies).map(|it| it.number)
+        self.ledger.records_after(after).filter(defies)
     }
 }

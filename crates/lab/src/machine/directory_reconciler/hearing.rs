@@ -1,7 +1,7 @@
 //! What a pass does before it confirms the lab: it hears the peers, settles whose records stand, and
 //! waits until those are on two disks.
 
-use directory::{DirectoryError, Dispute, Era, Settlement};
+use directory::{DirectoryError, Dispute, Era, Settlement, Side};
 
 use super::{DirectoryReconciler, Stage};
 use crate::machine::directory_read::{
@@ -31,14 +31,21 @@ impl DirectoryReconciler {
         self.hear_peers(has_caught_up, inventory, saver, peers, turn);
         self.await_copies(inventory, saver, peers, turn);
         if let Stage::Rescuing(era, word, copies) = self.stage {
-            match copies.outcome(inventory.ledger(), saver, peers, turn) {
-                None => {}
-                Some(Ok(())) => {
-                    self.stage = Stage::Preparing;
-                    turn.act(Action::Change(DirectoryChange::Settle(era, word)));
+            let why = match copies.outcome(inventory.ledger(), saver, peers, turn) {
+                None => return,
+                Some(Err(Refusal::NoPeer)) if word.keep == Side::Ledger => {
+                    "no second node takes these records; start one on a copy of this node's \
+                     `data_dir`, or keep the directory's file"
+                        .into()
                 }
-                Some(Err(why)) => self.fail(DirectoryError::Unavailable(why.to_string()), turn),
-            }
+                // The directory then drops nothing, and every peer may have its records.
+                Some(Ok(()) | Err(Refusal::NoPeer)) => {
+                    self.stage = Stage::Preparing;
+                    return turn.act(Action::Change(DirectoryChange::Settle(era, word)));
+                }
+                Some(Err(why)) => why.to_string(),
+            };
+            self.fail(DirectoryError::Unavailable(why), turn);
         }
     }
 

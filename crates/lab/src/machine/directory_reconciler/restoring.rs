@@ -9,6 +9,7 @@ use directory::{
 use super::{AfterRestoring, DirectoryReconciler, Stage};
 use crate::machine::directory_read::note_agreement;
 use crate::machine::inventory::Inventory;
+use crate::machine::ledger::absent_from;
 use crate::machine::peers::Peers;
 use crate::machine::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
 use crate::machine::rounds::Ticket;
@@ -67,8 +68,10 @@ impl DirectoryReconciler {
         turn: &mut Turn,
     ) {
         let ledger = inventory.ledger();
-        // A withdrawal that has come meanwhile must not go without the replacement that caused it.
-        let proved = if page.is_confirmed { 0 } else { inventory.chains().proved_published() };
+        // No withdrawal is given back without the replacement that caused it.
+        let has_lost_none =
+            page.is_confirmed && absent_from(&page.retired, ledger.retired()).is_empty();
+        let proved = if has_lost_none { 0 } else { inventory.chains().proved_published() };
         self.to_publish = self.to_publish.max(ledger.published()).max(proved);
         let lost = directory_gaps::build(
             inventory,
@@ -126,6 +129,7 @@ impl DirectoryReconciler {
         turn: &mut Turn,
     ) {
         let ledger = inventory.ledger();
+        lost.retired.extend(inventory.chains().to_retire_again());
         self.to_publish = inventory.publishable(self.to_publish);
         let (replaced, publication) =
             inventory.chains().with_retired(&page.retired).publication(self.to_publish);

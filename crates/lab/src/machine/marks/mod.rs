@@ -8,11 +8,10 @@ mod packing;
 
 use std::collections::BTreeSet;
 
-use directory::{ContextVersion, replacement_link};
+use directory::{ContextVersion, Era, replacement_link};
 use library::Digest;
+use serde::{Deserialize, Serialize};
 use spectra::ShortDigest;
-
-use super::chains::RunWithdrawal;
 
 /// The start of a hash, such as a file's [name](name_of).
 pub type DigestStart = [u8; 12];
@@ -38,6 +37,22 @@ pub struct PolicyChange {
     pub number: u64,
 }
 
+/// Tips hold this type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunWithdrawal {
+    /// The link of the revivals that it has called off.
+    pub link: ShortDigest,
+    /// A hash of that and of its era. No two histories share an era.
+    pub tag: [u8; 4],
+}
+
+impl RunWithdrawal {
+    pub fn new(link: ShortDigest, era: Era) -> RunWithdrawal {
+        let hash = blake3::hash(&[&link[..], &era.number().to_le_bytes()].concat());
+        RunWithdrawal { link, tag: start_of(hash.as_bytes()) }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
     /// The directory commits no replacement with this link any more.
@@ -50,6 +65,8 @@ pub enum Mark {
     Withdrawal(RunWithdrawal),
     /// A curator has sent a replacement to a node that knew of the withdrawal with this hash.
     Overridden(DigestStart),
+    /// The curators have been asked about this file, which such a withdrawal had not known.
+    Questioned(DigestStart),
     /// The file was retired, though no number may show that. Release 0.4 has the start of its digest.
     Retired(DigestStart),
     /// The file has had such a number, and so perhaps a receipt.

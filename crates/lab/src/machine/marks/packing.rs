@@ -27,6 +27,7 @@ static KINDS: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(|| {
         ("unwitnessed", new(8)),
         ("withdrawal", new(9)),
         ("overridden", new(10)),
+        ("questioned", new(11)),
         ("forked", new(34)),
         ("replaced", new(24)),
         ("hashed", new(16)),
@@ -48,6 +49,7 @@ impl Mark {
             Mark::Kept(link) => ("kept", link.into()),
             Mark::Withdrawal(it) => ("withdrawal", [&it.link[..], &it.tag].concat()),
             Mark::Overridden(withdrawal) => ("overridden", withdrawal.into()),
+            Mark::Questioned(file) => ("questioned", file.into()),
             Mark::Retired(file) => ("retired", file.into()),
             Mark::Displaced(file) => ("displaced", file.into()),
             Mark::Forked(count) => ("forked", count.to_le_bytes().into()),
@@ -84,6 +86,7 @@ impl Mark {
                 Mark::Withdrawal(RunWithdrawal { link, tag: *tag.first_chunk()? })
             }
             "overridden" => Mark::Overridden(*bytes.first_chunk()?),
+            "questioned" => Mark::Questioned(*bytes.first_chunk()?),
             "retired" => Mark::Retired(*bytes.first_chunk()?),
             "displaced" => Mark::Displaced(*bytes.first_chunk()?),
             "forked" => Mark::Forked(u32::from_le_bytes(*bytes.first_chunk()?)),
