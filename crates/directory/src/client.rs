@@ -354,7 +354,7 @@ impl DirectoryClient {
     /// reply that keeps coming is never given up, since the next try would take as long.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.replicas()[slot];
-        if matches!(request, Request::MarkedPage { .. })
+        if request.needs_third_level()
             && replica.version(PING_AFTER + TRAVEL).await? < net::Level::THIRD
         {
             return Err(DirectoryError::Invalid("the replica's release lacks this call".into()));

@@ -68,6 +68,15 @@ pub enum Request {
     Notices,
     // Since level 17.
     MarkedPage { after: u32, notes_start: bool },
+    BarsUpTo { after: Option<[u8; 32]>, last: [u8; 32] },
+    BarSums { firsts: Vec<[u8; 32]> },
+}
+
+impl Request {
+    /// A replica of 0.4 would hang up on it.
+    pub fn needs_third_level(&self) -> bool {
+        matches!(self, Self::MarkedPage { .. } | Self::BarsUpTo { .. } | Self::BarSums { .. })
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,6 +110,7 @@ pub enum Reply {
     /// With [`News::bars`]. Since level 17.
     NewsForLab(News, u32),
     MarkedPage(Box<MarkedPage>),
+    BarSums(Era, Vec<[u8; 16]>),
 }
 
 /// A page of a lab's records, after what the directory had of it a moment before.

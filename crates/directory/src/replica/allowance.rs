@@ -48,7 +48,11 @@ impl Allowance {
         let mut charge =
             Charge { _call: call.map_err(|_| busy(self.most_calls, "calls"))?, _page: None };
         match request {
-            Request::DepositPage { .. } | Request::Bars { .. } | Request::MarkedPage { .. } => {
+            Request::DepositPage { .. }
+            | Request::Bars { .. }
+            | Request::BarsUpTo { .. }
+            | Request::BarSums { .. }
+            | Request::MarkedPage { .. } => {
                 if let Request::MarkedPage { notes_start: true, .. } = request {
                     self.pay_for_log(ENTRY_BYTES).await;
                 }

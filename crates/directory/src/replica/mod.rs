@@ -1,6 +1,7 @@
 //! One replica: openraft, and around it the rule that no boot is trusted.
 
 mod allowance;
+mod bars;
 mod callers;
 mod check_ins;
 mod compaction;

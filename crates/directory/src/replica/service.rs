@@ -10,7 +10,7 @@ use super::Core;
 use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
-use crate::state::{Amendment, Command};
+use crate::state::{Amendment, Command, HIGHEST_BAR};
 use crate::{Cursor, Delta, DirectoryError, Ending, Loss, NewLab, SealedRevocation};
 
 impl Core {
@@ -49,13 +49,9 @@ impl Core {
                 let all = self.marked_page(lab_of(caller)?, after, notes_start).await?;
                 Ok(Reply::MarkedPage(Box::new(all)))
             }
-            Request::Bars { after } => {
-                let lab = lab_of(caller)?;
-                self.require_ready()?;
-                self.catch_up().await?;
-                let state = &self.machine.read().state;
-                Ok(Reply::Bars(state.cursor().era, state.bars_after(lab, after)?))
-            }
+            Request::Bars { after } => self.bars(lab_of(caller)?, after, HIGHEST_BAR).await,
+            Request::BarsUpTo { after, last } => self.bars(lab_of(caller)?, after, last).await,
+            Request::BarSums { firsts } => self.bar_sums(lab_of(caller)?, &firsts).await,
             Request::Changes { cursor, page_bytes } => {
                 require_reader(caller)?;
                 self.require_ready()?;

@@ -18,6 +18,17 @@ use crate::DirectoryError;
 pub const MAX_BARS_AT_ONCE: usize = 2048;
 /// Bounds what one lab can make every replica keep in memory.
 const MAX_BARS: usize = 1 << 20;
+pub const HIGHEST_BAR: [u8; 32] = [u8::MAX; 32];
+/// So many bars in a row have one [sum](sum_of_bars).
+pub const BARS_IN_A_STRETCH: usize = 64;
+/// Such a request crosses the thinnest line within a second.
+pub const MAX_STRETCHES_AT_ONCE: usize = 128;
+
+pub fn sum_of_bars<'a>(rising: impl IntoIterator<Item = &'a [u8; 32]>) -> [u8; 16] {
+    let mut hasher = blake3::Hasher::new();
+    rising.into_iter().for_each(|bar| _ = hasher.update(bar));
+    *hasher.finalize().as_bytes().first_chunk().expect("it is shorter than a hash")
+}
 
 /// It ends a snapshot's record, and takes no byte while it is empty. So a snapshot of level 15 is
 /// as it always was.
@@ -50,6 +61,21 @@ impl State {
         Ok(all.take(MAX_BARS_AT_ONCE).copied().collect())
     }
 
+    /// Those of the stretches that begin at the `firsts`, or at the next bar.
+    pub fn bar_sums(
+        &self,
+        id: LabId,
+        firsts: &[[u8; 32]],
+    ) -> Result<Vec<[u8; 16]>, DirectoryError> {
+        self.member(id)?;
+        require(
+            firsts.len() <= MAX_STRETCHES_AT_ONCE,
+            format_args!("a call may compare at most {MAX_STRETCHES_AT_ONCE} stretches"),
+        )?;
+        let from = |first| self.bars.0.get(&id).into_iter().flat_map(move |all| all.range(first..));
+        Ok(firsts.iter().map(|&first| sum_of_bars(from(first).take(BARS_IN_A_STRETCH))).collect())
+    }
+
     /// It only grows within an era.
     pub fn bar_count(&self, id: LabId) -> u32 {
         self.bars.0.get(&id).map_or(0, |all| all.len() as u32)
@@ -59,7 +85,7 @@ impl State {
         self.bars.0.get(&id).is_some_and(|all| all.contains(digest))
     }
 
-    /// Each of a lab's nodes gives the same, and gives all again in a new era.
+    /// Each of a lab's nodes gives the same.
     pub(super) fn drop_known_bars(&self, id: LabId, digests: &mut Vec<[u8; 32]>) {
         digests.retain(|digest| !self.bars(id, digest));
     }

@@ -3,6 +3,7 @@
 
 mod abandoned_disks;
 mod absentees;
+mod bars;
 mod catching_up;
 mod cluster;
 mod differing;

@@ -13,8 +13,8 @@ use spectra::LabId;
 use tokio::task::JoinHandle;
 
 use crate::machine::{
-    Action, Comparison, DirectoryChange, Event, FileDescription, LogOrIndex, PeerId, RecordTerms,
-    Refusal, ToCompare, UnprovenDeposit,
+    Action, Comparison, DirectoryChange, Event, FileDescription, LogOrIndex, Mark, PeerId,
+    RecordTerms, Refusal, ToCompare, UnprovenDeposit,
 };
 use crate::replication::link::LinkError;
 use crate::replication::peer::Peer;
@@ -74,7 +74,16 @@ impl Effects {
                 };
                 Event::Read(reading.await)
             }
-            Action::ReadBars => Event::BarsRead(directory.bars().await.map(|(_, all)| all)),
+            Action::ReadBars => {
+                let reading = async {
+                    let mut all = Vec::new();
+                    for start in Mark::starts_of_the_policy() {
+                        all.extend(directory.bars_beginning_with(start).await?);
+                    }
+                    Ok(all)
+                };
+                Event::BarsRead(reading.await)
+            }
             Action::ReadNames { after } => {
                 let page = directory.ledger_page(after).await;
                 Event::NamesRead(page.map(|page| storage.names.open_page(page)))

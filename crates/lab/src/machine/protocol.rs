@@ -234,7 +234,7 @@ pub enum Action {
     Read { after: u32, notes_start: bool, reads_marks: bool },
     /// A linearizable read of one page of the lab's records. Ends in [`Event::NamesRead`].
     ReadNames { after: u32 },
-    /// Reads the lab's withdrawn digests and marks alone. Ends in [`Event::BarsRead`].
+    /// Reads the marks of the lab's policy. Ends in [`Event::BarsRead`].
     ReadBars,
     /// Encrypts each name and context, and has the directory keep them. Ends in
     /// [`Event::ContextsRecorded`].

@@ -63,7 +63,12 @@ impl World {
             ),
             Action::ReadBars => self.call_directory(
                 host,
-                move |world| world.directory.state.bars_after(LabId(lab as u32), None),
+                move |world| {
+                    let mut all = world.directory.state.bars_after(LabId(lab as u32), None)?;
+                    let starts = Mark::starts_of_the_policy();
+                    all.retain(|bar| starts.iter().any(|start| bar.starts_with(start)));
+                    Ok(all)
+                },
                 move |world, bars| world.send(id, Event::BarsRead(bars)),
             ),
             Action::Bar(era, digests) => self.call_directory(

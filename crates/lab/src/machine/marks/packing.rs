@@ -40,6 +40,10 @@ static KINDS: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(|| {
     ]
 });
 
+fn start_of_kind(name: &str) -> &'static [u8] {
+    &KINDS.iter().find(|it| it.0 == name).expect("each kind is listed").1
+}
+
 impl Mark {
     pub fn parts(self) -> (&'static str, Vec<u8>) {
         let bytes_of = |it: PolicyChange| [&it.author[..], &it.number.to_be_bytes()].concat();
@@ -111,11 +115,16 @@ impl Mark {
 
     pub fn packed(self) -> Digest {
         let (name, bytes) = self.parts();
-        let (_, prefix) = KINDS.iter().find(|it| it.0 == name).expect("each kind is listed");
-        let start = [&prefix[..], &bytes].concat();
+        let start = [start_of_kind(name), &bytes].concat();
         // Peers compare the exclusive or of all marks, in which similar ones would cancel out.
         let hash = blake3::hash(&start);
         *[&start[..], hash.as_bytes()].concat().first_chunk().expect("the hash alone is so long")
+    }
+
+    /// How the packed marks of the policy begin. A change comes first, so whoever reads them in turn
+    /// finds it given up if it was by then.
+    pub fn starts_of_the_policy() -> [&'static [u8]; 2] {
+        ["policy-changed", "policy-given-up"].map(start_of_kind)
     }
 
     /// Nothing for a file's digest. Any mark that it gives is packed as the same bytes again.
