@@ -229,15 +229,44 @@ impl Heard {
         self.left(keeper).is_some() || self.silence_of(keeper) >= PRESENT_FOR
     }
 
-    /// They go once they are a quarter of it, so that restarts one at a time write no panels.
+    /// They stay only while over three quarters of it are known to run, so that restarts one at a time
+    /// write no panels. A new leader knows that of none at first, since any may have stopped before.
     fn without_the_absent(&self, mut panel: Panel) -> Panel {
         let mut gone = Vec::from_iter(panel.iter().filter(|it| self.is_absent(it)).cloned());
-        if 4 * gone.len() >= panel.len() {
+        let runs = |it: &&Keeper| !self.is_absent(it) && self.last_heard(it) >= self.since;
+        if 4 * panel.iter().filter(runs).count() <= 3 * panel.len() {
             gone.sort_by_key(|it| self.left(it).or(self.last_heard(it)));
             for keeper in gone.iter().take(panel.len().saturating_sub(FEWEST_SEATS)) {
                 panel.remove(keeper);
             }
         }
         panel
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stop_keeps_its_seat_only_if_the_leader_has_heard_most_others() {
+        let keeper = |serial: u64| Keeper {
+            name: serial.to_string(),
+            serial,
+            generation: 0,
+            is_gateway: true,
+        };
+        let panel = Panel::from_iter((0..14).map(keeper));
+        let dropped = |heard_so_far: u64, has_one_left: bool| {
+            let mut heard = Heard::default();
+            (0..heard_so_far).for_each(|it| heard.note(keeper(it), Word::default()));
+            if has_one_left {
+                heard.note_leaving(&keeper(0));
+            }
+            Vec::from_iter(&panel - &heard.without_the_absent(panel.clone()))
+        };
+        assert_eq!(dropped(12, true), []);
+        assert_eq!(dropped(11, true), [keeper(0)], "the other three may have stopped earlier");
+        assert_eq!(dropped(1, false), [], "an election alone changes nothing");
     }
 }
