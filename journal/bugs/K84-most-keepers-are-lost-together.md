@@ -7,7 +7,7 @@ It was found by an independent tester of the keepers.
 One of two regions has four of the seven keepers, and does not come back from a power cut. Every search and deposit in the other gets 503, until the administrator runs
 `admin recover --without-keepers --accept-data-loss`. Release 0.3.0 went on by itself.
 
-If half or more fall silent while the directory runs, the panel cannot change, and removals exit with 3. The same holds if they were stopped cleanly from among the last six, or while the directory was down.
+If half or more fall silent while the directory runs, the panel cannot change, and removals exit with 3. The same holds if they were stopped cleanly from among the last six, or while the directory was down. It can also happen if most of them stop [just after an election](K92-new-leader-forgets-clean-stops.md#what-is-left).
 
 ## Cause
 
