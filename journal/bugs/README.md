@@ -11,8 +11,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
-| K92 | [A new leader forgot which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
-| S42 | [After a restart of the directory, an old lab on a thin line could not deposit](S42-directory-restart-stops-a-lab-on-a-thin-line.md) |
 | K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
@@ -601,6 +599,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | K94 | [`admin invite` overwrote an invitation that a restored folder had forgotten](K94-invite-overwrites-a-forgotten-invitation.md) |
 | V12 | [An administrator's command gave up at a replica of a minority](V12-command-gives-up-at-a-minority.md) |
 | K90 | [A keeper with a new key could get no seat](K90-new-key-of-a-namesake-gets-no-seat.md) |
+| K92 | [A new leader forgot which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
 | K93 | [A thin line beside a stopped replica kept a revoked token working](K93-thin-line-beside-a-stopped-replica-keeps-a-token.md) |
 | K95 | [A new mesh could rest on one keeper](K95-revocation-fails-in-a-new-mesh.md) |
 | P52 | [A damaged backup was restored as if it were sound](P52-damaged-backup-is-restored-in-silence.md) |
@@ -608,6 +607,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | P55 | [Repeating a revocation, as its warning advised, revoked the new key](P55-repeating-to-check-revokes-the-new-key.md) |
 | P56 | [A removal exited with 0 although a gateway had not confirmed it](P56-removal-overlooks-a-silent-gateway.md) |
 | S41 | [One restart parted a lab's nodes for good, if the line between them was thin](S41-restart-parts-a-lab-on-a-thin-line.md) |
+| S42 | [After a restart of the directory, an old lab on a thin line could not deposit](S42-directory-restart-stops-a-lab-on-a-thin-line.md) |
 | K100 | [A gateway that had lost its seat was overlooked by a removal](K100-unseated-gateway-is-overlooked.md) |
 | K101 | [A gateway's new key took the seat of an aggregator of its name](K101-dead-key-keeps-a-gateways-seat.md) |
 | K103 | [A lagging disk won a recovery over two logs that were known to have had more](K103-lagging-disk-wins-over-damaged-logs.md) |
