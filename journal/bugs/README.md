@@ -103,6 +103,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W495 | [Disks of an abandoned history brought a withdrawn run back, and the lab did not say so](W495-abandoned-disks-revive-a-run-in-silence.md) |
 | W550 | [A tip with other files counted as a witness of an old backup's numbers](W550-tip-of-other-files-counts-as-a-witness.md) |
 | W551, W552, W553, W554, W555 | [What a lab did wrong when disks of an abandoned history came back](W551-keeping-erases-the-last-reading.md) |
+| W556, W557 | [A node adopted a reading that never had a number, and erased one that had](W556-another-reading-is-adopted.md) |
 | W496, W497 | [A lone node that had lost an unpublished file could stay behind](W496-lab-stays-behind-a-lost-file.md) |
 | W498 | [After a node had lost its keys, the directory could keep a context that nobody could open](W498-context-is-not-sealed-again.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |

@@ -8,7 +8,7 @@ use std::time::Instant;
 use directory::NewDeposit;
 
 use super::inventory::Inventory;
-use super::marks::{Mark, name_of};
+use super::marks::{Mark, name_with_link};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::refusal::Refusal;
 use super::requests::commit::Commit;
@@ -131,7 +131,8 @@ impl Adopter {
             },
         };
         // Under the number that it has lost, it may have withdrawn what it replaces.
-        let revives = services.inventory.ledger().marks().has(Mark::Displaced(name_of(&digest)));
+        let name = name_with_link(&digest, file.reading.provenance.replaces);
+        let revives = services.inventory.ledger().marks().has(Mark::Displaced(name));
         let is_compared = judged_at.is_some();
         let read = judged_at.map(|_| (services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT)));
         let submission = Submission { revives, judged_at, is_compared, ..Submission::of(file) };

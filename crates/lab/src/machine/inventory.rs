@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use directory::RecordedDeposit;
 use library::Digest;
 
-use super::chains::{ChainIndex, Chains};
+use super::chains::{ChainIndex, Chains, link_of};
 use super::ledger::Ledger;
 use super::lost_contexts;
-use super::marks::{Mark, name_of};
+use super::marks::{Mark, name_of, name_with_link};
 use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex, UnprovenDeposit};
 use super::refusal::Refusal;
 use super::turn::Turn;
@@ -218,8 +218,9 @@ impl Inventory {
     /// [rivals](super::rivals).
     pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
         self.ledger.mark(Mark::Forked(count));
-        for file in Vec::from_iter(self.ledger.records_after(count).map(|it| it.digest)) {
-            self.ledger.mark(Mark::Displaced(name_of(&file)));
+        let files = self.ledger.records_after(count).map(|it| (it.digest, link_of(it)));
+        for (file, link) in Vec::from_iter(files) {
+            self.ledger.mark(Mark::Displaced(name_with_link(&file, link)));
             self.displaced_by.insert(file, self.ledger.truncations());
         }
         self.drop_unconfirmed(count, turn);

@@ -11,7 +11,7 @@ use spectra::Provenance;
 use super::chain_upkeep::ChainUpkeep;
 use super::discarder::Discarder;
 use super::inventory::Inventory;
-use super::marks::{Mark, name_of};
+use super::marks::{Mark, name_with_link};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::requests::admission::MAX_UNCOMMITTED;
 use super::services::Services;
@@ -35,6 +35,7 @@ impl SetAsideReview {
             return;
         }
         let has_loss = services.reconciler.losses.open().next().is_some();
+        let has_read = services.reconciler.is_at_rest();
         let inventory = &mut services.inventory;
         let (ledger, set_aside) = (inventory.ledger(), inventory.unnumbered.set_aside());
         // A peer does not say that its upload has lost a race. Reading a file for its link is worth
@@ -66,26 +67,28 @@ impl SetAsideReview {
             }
             let is_obsolete = link.is_some_and(|it| chains.is_obsolete(digest, it));
             let is_unwanted = inventory.unnumbered.is_to_be_erased(&digest);
-            let is_displaced = inventory.ledger().marks().has(Mark::Displaced(name_of(&digest)));
+            let is_displaced =
+                inventory.ledger().marks().has(Mark::Displaced(name_with_link(&digest, link)));
             let is_free = link.is_none_or(|it| {
                 chains.admit(digest, it, true).is_ok()
                     && !chains.would_defy_a_withdrawal(digest, it)
             });
             let closed = link.filter(|&it| chains.is_closed(it));
             let skipped = link.and_then(|it| chains.skipped_by(digest, it));
-            let next = link.filter(|&it| chains.is_called_off(digest, it)).and_then(|_| {
+            let next = link.filter(|_| is_obsolete).and_then(|_| {
                 let is_kept = |it| inventory.ledger().marks().has_exactly(Mark::Kept(it));
                 chains.links_to(digest, false).find(|&it| !is_kept(it))
             });
+            let is_stale = !has_loss && is_of_withdrawn_file(provenance, is_displaced, inventory);
             if is_displaced && is_free && inventory.unnumbered.offer_for_adoption(digest) {
                 turn.wake_at = Some(turn.now.monotonic);
-            } else if is_obsolete
-                || !has_loss
-                    && (is_unwanted || is_of_withdrawn_file(provenance, is_displaced, inventory))
-            {
+            } else if is_obsolete || !has_loss && is_unwanted || is_stale && has_read {
                 // In a history that was lost, it may have been replaced in its turn.
                 next.into_iter().for_each(|it| inventory.ledger_mut().mark(Mark::Closed(it)));
                 self.discarder.add(digest);
+                self.reviewed = None;
+            } else if is_stale {
+                // The directory may have its record, if a reply was lost.
                 self.reviewed = None;
             } else if let Some(link) = closed {
                 links.end_later(link);

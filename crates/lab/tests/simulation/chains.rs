@@ -38,8 +38,8 @@ struct Run {
     withdrawal: Option<u32>,
     /// The marks that ended its links then.
     ends: Vec<Mark>,
-    /// The files that were on the lab's disks at that withdrawal.
-    held: BTreeSet<Digest>,
+    /// The files that were on the lab's disks at that withdrawal, with their links.
+    held: BTreeSet<(Digest, Option<ShortDigest>)>,
     /// The lab was called damaged for lost deposits, and one of them was a reading of it.
     was_reported_lost: bool,
     /// The directory has shown it with no reading that is searched.
@@ -181,8 +181,8 @@ impl World {
                 let standing = world.nodes[node].tip.iter().flat_map(|it| it.standing.iter());
                 let own = standing.filter(|it| ends.contains(&Mark::Ended(it.link)));
                 ends.extend(Vec::from_iter(own.map(|it| Mark::Withdrawal(*it))));
-                let held = world.labs[lab].iter().flat_map(|&it| world.nodes[it].disk.files.keys());
-                let held = held.copied().collect();
+                let held = world.labs[lab].iter().flat_map(|&it| &world.nodes[it].disk.files);
+                let held = held.map(|(it, file)| (*it, file.provenance.replaces)).collect();
                 let model = world.run_at(node, run);
                 if model.revivals == revivals {
                     (model.withdrawal, model.ends, model.held) = (Some(losses), ends, held);
@@ -357,10 +357,14 @@ impl World {
                     || !history.contains(file) && links.any(is_open))
         };
         self.chains.of(lab).find_map(|(number, run)| {
+            let was_held = |file: &Digest| {
+                let mut readings = disks().filter_map(|disk| disk.reading_of(file));
+                readings.any(|it| run.held.contains(&(*file, it.replaces)))
+            };
             let is_gone = |it| {
                 run.withdrawal == Some(losses)
                     && run.digests.contains(it)
-                    && (run.held.contains(it) || !is_spared(it))
+                    && (was_held(it) || !is_spared(it))
             };
             let stays = |file: &Digest| {
                 disks().filter_map(|disk| disk.files.get_key_value(file)).any(|it| is_unrelated(&it))

@@ -6,6 +6,7 @@ use spectramesh_lab::machine::{ContextOf, DepositName, Event, Refusal, Request, 
 
 use crate::files::{PRECURSORS, describe_as, digest};
 use crate::node::Node;
+use crate::readings::reading;
 use crate::replacing::giving;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
@@ -289,4 +290,39 @@ fn a_failed_correction_from_before_a_restore_outranks_no_confirmed_one() {
         assert_eq!(world.context_of_file(1), human.context);
     }
     assert!(failed_writes > 0, "the scene did not come about");
+}
+
+/// Node 1 has the file from an earlier upload, which was to replace nothing and got no number.
+#[test]
+fn a_displaced_replacement_gets_no_other_reading_of_its_file_adopted() {
+    let mut world = lab_of(2);
+    world.save([1]);
+    let (backup, earlier) = world.back_up_all();
+    let link = world.link_to_file(1);
+    world.begin_replacing(0, link, 2, "");
+    world.run_until(|it| it.nodes[0].disk.remembers(&[1, 2].map(digest)));
+    let mut abandoned = world.copy_disks().remove(0);
+    abandoned.files.remove(&digest(2));
+    world.go_back(backup, earlier);
+    world.start_lab();
+    world.save([3]);
+    world.store_file(1, (digest(2), Provenance::default()), |_, _| ());
+    world.run_for(ms(100));
+    world.start_lab_on(vec![abandoned, world.copy_disks().remove(1)]);
+    world.run_for(ms(20_000));
+    assert_eq!(world.directory.present_history(0), [1, 3].map(digest));
+}
+
+#[test]
+fn a_new_conversion_of_a_withdrawn_file_is_not_erased_while_its_record_is_unheard_of() {
+    let mut world = lab_of(1);
+    world.begin_upload(0, (digest(1), reading(0)), giving(""));
+    world.run_for(ms(3000));
+    world.promises[0].asked_to_withdraw.insert(digest(1));
+    world.withdraw_number(1, None);
+    world.begin_upload(0, (digest(2), reading(0)), giving(""));
+    world.cuts.insert((Host::Directory, Host::Node(0)), world.now + ms(25_000));
+    world.run_for(ms(35_000));
+    assert_eq!(world.published(), (2, vec![1]));
+    assert!(world.nodes[0].disk.files.contains_key(&digest(2)));
 }

@@ -25,6 +25,11 @@ pub fn name_of<const LENGTH: usize>(file: &Digest) -> [u8; LENGTH] {
     *replacement_link(file, 0).first_chunk().expect("it is shorter than a link")
 }
 
+/// What a [`Mark::Displaced`] calls it. Another node may hold the same file with another link, or none.
+pub fn name_with_link(file: &Digest, link: Option<ShortDigest>) -> DigestStart {
+    name_of(&link.map_or(*file, |it| blake3::keyed_hash(file, &it).into()))
+}
+
 /// No replacement has this link. It is closed and ended with the file's whole run.
 pub fn run_link(file: &Digest) -> ShortDigest {
     replacement_link(file, u16::MAX)
