@@ -31,6 +31,7 @@ The tip keeps the standing withdrawals, and gives them back to the ledger at the
 A replacement in a run that was once withdrawn takes one more confirmation. No other deposit does.
 
 The directory opens no loss again that has been accepted. If an earlier acceptance has named that very number, the lab therefore retires the deposit, which erases nothing. A third mark tells that from an acceptance of this report. Seed 50,311,710 of the new plan found the case.
+Seed 51,143,176 showed that a confirmed directory must not get the records before the report, since any node publishes what it has.
 
 Withdrawals by 0.4.0 have no such mark. They call off only the replacements whose links they have ended.
 

@@ -191,6 +191,28 @@ fn nor_does_one_whose_number_an_earlier_acceptance_has_named() {
     }
 }
 
+#[test]
+fn a_confirmed_directory_gets_no_such_revival_before_its_report() {
+    for mut world in worlds() {
+        world.save([1]);
+        world.promises[0].asked_to_withdraw.extend([1, 2].map(digest));
+        let (backup, earlier) = world.back_up_all();
+        world.withdraw_number(1, None);
+        world.replace(1, 2);
+        let abandoned = world.copy_disks();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.withdraw_number(1, None);
+        for (node, disk) in abandoned.into_iter().enumerate() {
+            world.stop_node(node, false);
+            world.nodes[node].disk = disk;
+            world.start_node(node);
+        }
+        world.run_until(|it| it.directory.present_history(0).len() == 2);
+        assert_eq!(world.open_losses(), [Sighting::Removal(2)]);
+    }
+}
+
 /// No tip says that the replacement was published. The directory is checked after each change.
 #[test]
 fn later_disks_give_a_confirmed_directory_no_retirement_without_its_replacement() {

@@ -89,7 +89,8 @@ impl DirectoryReconciler {
         let must_go_first = |it: &RecordedDeposit| {
             it.reading.provenance.replaces.is_some() || ledger.contexts().get(&it.digest).is_some()
         };
-        if !ledger.records_after(page.count).any(must_go_first) {
+        // Any node would publish what a confirmed directory has, before its loss is reported.
+        if page.is_confirmed || !ledger.records_after(page.count).any(must_go_first) {
             return self.stage = Stage::GivingBack(page, lost, None);
         }
         // Gateways hear of them only with the confirmation, unless they take several calls.
