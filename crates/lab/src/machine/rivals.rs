@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use directory::NewDeposit;
 use library::{Digest, Likeness};
 
-use super::inventory::Inventory;
 use super::marks::{Mark, name_of};
 use super::protocol::Action;
 use super::refusal::Refusal;
@@ -46,7 +45,7 @@ impl RivalSearch {
         if is_comparing || now.era.is_none() || is_refilling(Sender::Command, inventory) {
             return None;
         }
-        let may_be_rival = may_be_rival(file, inventory);
+        let may_be_rival = may_be_rival(file, services);
         if self.latest != Some((file.digest, now)) {
             let mut all = to_compare(Sender::Command, inventory).without_unnumbered();
             all.held.retain(|it| may_be_rival(&it.0));
@@ -78,9 +77,10 @@ impl RivalSearch {
 }
 
 /// No other reading of its own run is, nor a live deposit that every history has had, or that has
-/// stood beside it. A file that was sent as it is may have come by a plain upload, which may double any
-/// live scan.
-fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Digest) -> bool + 'a {
+/// stood beside it. After a loss, a file that was sent as it is may have the receipt of a plain upload,
+/// which may double any live scan.
+fn may_be_rival<'a>(file: &NewDeposit, services: &'a Services) -> impl Fn(&Digest) -> bool + 'a {
+    let inventory = &services.inventory;
     let (ledger, chains, link) =
         (inventory.ledger(), inventory.chains(), file.reading.provenance.replaces);
     let old = link.and_then(|it| chains.named_by(file.digest, it)).map(|it| it.digest);
@@ -89,12 +89,14 @@ fn may_be_rival<'a>(file: &NewDeposit, inventory: &'a Inventory) -> impl Fn(&Dig
     run.extend(named.flat_map(|it| chains.same_run(it)).map(|it| it.digest));
     let digest = file.digest;
     let shared = ledger.marks().shared_by_all_histories();
-    let is_run = link.is_some() || file.reading.provenance.converted.is_some();
+    let may_double = link.is_none()
+        && file.reading.provenance.converted.is_none()
+        && services.reconciler.losses.setbacks() > 0;
     move |other| match ledger.number_of(other) {
         _ if run.contains(other) => false,
         Some(_) if ledger.is_withdrawn(other) => true,
         Some(number) => {
-            is_run && number > shared && !inventory.were_displaced_together(&digest, other)
+            !may_double && number > shared && !inventory.were_displaced_together(&digest, other)
         }
         // It may be an earlier reading, which has lost its record too.
         None => link.is_none(),

@@ -6,7 +6,7 @@ use spectramesh_lab::machine::{DepositName, Health, Request, Response, Submissio
 use crate::disk::Disk;
 use crate::files::{describe, digest};
 use crate::two_histories::{EMPTY, worlds};
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 
 fn converted(bytes: u8, origin: u8) -> Provenance {
     let converted = Some(Provenance::name_conversion(&[bytes; 32], Some(&[origin; 32])));
@@ -208,5 +208,31 @@ fn files_of_two_lost_histories_do_not_double_each_other() {
         abandoned.into_iter().for_each(|disks| world.bring_back(disks));
         assert_eq!(world.directory.present_history(0), [3, 1].map(digest));
         assert_eq!(world.set_aside_at_the_first_node(), [digest(2)]);
+    }
+}
+
+/// It takes only one restore, and no disk. Either file may have come by a command, which asks first.
+#[test]
+fn a_library_that_has_had_no_receipt_is_not_adopted_beside_a_copy() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 3) {
+        [1, 2].into_iter().for_each(|file| world.copies.share_scan(digest(file), 0));
+        let (backup, _) = world.back_up_all();
+        world.begin_upload(0, (digest(1), Default::default()), Default::default());
+        world.run_until(|it| it.directory.present_history(0).len() == 1);
+        for other in [Host::Node(1), Host::Node(2)] {
+            let ways = [(other, Host::Node(0)), (Host::Node(0), other)];
+            world.cuts.extend(ways.map(|way| (way, world.now + ms(60_000))));
+        }
+        world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(60_000));
+        world.directory.restore(backup);
+        world.directory.begin_era();
+        world.run_for(ms(20_000));
+        world.deposit(1, digest(2));
+        world.run_for(ms(5000));
+        assert!(world.first_machine().record_of(&digest(1)).is_some());
+        world.cuts.clear();
+        world.run_for(ms(30_000));
+        assert_eq!(world.directory.present_history(0), [digest(2)]);
+        assert_eq!(world.set_aside_at_the_first_node(), [digest(1)]);
     }
 }
