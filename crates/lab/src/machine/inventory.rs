@@ -34,8 +34,6 @@ pub struct Inventory {
     /// Those of the unsearchable that the log lacks, and every peer has said that it does.
     lost: BTreeSet<u32>,
     pub unnumbered: Unnumbered,
-    /// The files that have lost their numbers since the start, each with the truncation that did it.
-    displaced_by: HashMap<Digest, u64>,
     /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
     /// Those that are being received, read or saved, perhaps after their curator has hung up.
@@ -52,7 +50,6 @@ impl Inventory {
         let mut inventory = Inventory {
             unchecked: files.iter().copied().filter(is_new).collect(),
             unnumbered,
-            displaced_by: HashMap::new(),
             uploads: 0,
             unerased: [(); 2].map(|()| ledger.withdrawn().iter().copied().collect()),
             chains: ChainIndex::default(),
@@ -221,17 +218,11 @@ impl Inventory {
         let files = self.ledger.records_after(count).map(|it| (it.digest, link_of(it)));
         for (file, link) in Vec::from_iter(files) {
             self.ledger.mark(Mark::Displaced(name_with_link(&file, link)));
-            self.displaced_by.insert(file, self.ledger.truncations());
         }
         self.drop_unconfirmed(count, turn);
     }
 
-    /// Whether both are known to have been in the ledger when it gave up their numbers.
-    pub fn were_displaced_together(&self, one: &Digest, other: &Digest) -> bool {
-        self.displaced_by.get(one).is_some_and(|it| self.displaced_by.get(other) == Some(it))
-    }
-
-    /// Gives up numbers that have no receipt. Their files are set aside.
+    /// Likewise for numbers that have no receipt. Their files are set aside.
     pub fn drop_unconfirmed(&mut self, count: u32, turn: &mut Turn) {
         self.unsearchable.retain(|&number| number <= count);
         self.lost.retain(|&number| number <= count);

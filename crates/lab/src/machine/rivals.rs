@@ -6,10 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use api::Answer;
 use directory::NewDeposit;
 use library::{Digest, Likeness};
 
-use super::marks::{Mark, name_of};
+use super::inventory::Inventory;
+use super::marks::{Mark, RunWithdrawal, name_of, start_of};
 use super::protocol::Action;
 use super::refusal::Refusal;
 use super::services::Services;
@@ -76,29 +78,58 @@ impl RivalSearch {
     }
 }
 
-/// No other reading of its own run is, nor a live deposit that every history has had, or that has
-/// stood beside it. After a loss, a file that was sent as it is may have the receipt of a plain upload,
-/// which may double any live scan.
+/// Remembers what the curator has answered for this `file`, in case it loses its number.
+pub fn note_answer(file: Digest, answer: &Answer, inventory: &mut Inventory) {
+    let ledger = inventory.ledger();
+    let beside = answer.beside.iter().filter_map(|&it| ledger.record(it));
+    let revived = answer.revive.iter().filter_map(|&it| ledger.record(it));
+    let all = beside.filter(|it| !ledger.is_withdrawn(&it.digest)).chain(revived);
+    for mark in Vec::from_iter(all.map(|it| leave(file, it.digest, inventory))) {
+        inventory.ledger_mut().mark(mark);
+    }
+}
+
+/// That the `file` may have the scans of the `other`, as that stands now. Each further withdrawal of
+/// it, in whichever history, makes this another mark.
+fn leave(file: Digest, other: Digest, inventory: &Inventory) -> Mark {
+    let mut hash = blake3::Hasher::new();
+    hash.update(&file).update(&other).update(&[inventory.ledger().is_withdrawn(&other).into()]);
+    for RunWithdrawal { link, tag } in inventory.chains().withdrawals_of(other) {
+        hash.update(&link).update(&tag);
+    }
+    Mark::Overridden(start_of(hash.finalize().as_bytes()))
+}
+
+/// No other reading of its own run is, nor a live deposit that every history has had, nor one for
+/// which it has [`leave`]. After a loss, a file that was sent as it is may have the receipt of a plain
+/// upload, which may double any live scan.
 fn may_be_rival<'a>(file: &NewDeposit, services: &'a Services) -> impl Fn(&Digest) -> bool + 'a {
-    let inventory = &services.inventory;
-    let (ledger, chains, link) =
-        (inventory.ledger(), inventory.chains(), file.reading.provenance.replaces);
-    let old = link.and_then(|it| chains.named_by(file.digest, it)).map(|it| it.digest);
-    let named = [file.digest].into_iter().chain(old);
+    let (inventory, digest, own) = (&services.inventory, file.digest, file.reading.provenance);
+    let (ledger, chains) = (inventory.ledger(), inventory.chains());
+    let old = own.replaces.and_then(|it| chains.named_by(digest, it)).map(|it| it.digest);
+    let named = [digest].into_iter().chain(old);
     let mut run = BTreeSet::from_iter(named.clone());
     run.extend(named.flat_map(|it| chains.same_run(it)).map(|it| it.digest));
-    let digest = file.digest;
     let shared = ledger.marks().shared_by_all_histories();
-    let may_double = link.is_none()
-        && file.reading.provenance.converted.is_none()
+    let may_double = own.replaces.is_none()
+        && own.converted.is_none()
         && services.reconciler.losses.setbacks() > 0;
-    move |other| match ledger.number_of(other) {
-        _ if run.contains(other) => false,
-        Some(_) if ledger.is_withdrawn(other) => true,
+    let has_leave = move |one, other| ledger.marks().has_exactly(leave(one, other, inventory));
+    move |&other| match ledger.number_of(&other) {
+        _ if run.contains(&other) => false,
+        Some(_) if ledger.is_withdrawn(&other) => {
+            // Otherwise two histories may have withdrawn it, and left the same marks.
+            let is_told_apart = chains.withdrawals_of(other).next().is_some()
+                || chains.replacements(other).any(|it| it.number <= shared);
+            !(is_told_apart && has_leave(digest, other))
+        }
         Some(number) => {
-            !may_double && number > shared && !inventory.were_displaced_together(&digest, other)
+            !(may_double
+                || number <= shared
+                || has_leave(digest, other)
+                || has_leave(other, digest))
         }
         // It may be an earlier reading, which has lost its record too.
-        None => link.is_none(),
+        None => own.replaces.is_none(),
     }
 }

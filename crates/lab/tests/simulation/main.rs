@@ -5,6 +5,7 @@
 //! threads, and `SEEDS=17 TRACE=1` prints all that happens in one.
 
 mod accepted_losses;
+mod answers;
 mod bare_contexts;
 mod catching_up;
 mod chains;

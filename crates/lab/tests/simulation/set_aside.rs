@@ -8,7 +8,7 @@ use crate::files::{describe, digest};
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
 
-fn converted(bytes: u8, origin: u8) -> Provenance {
+pub fn converted(bytes: u8, origin: u8) -> Provenance {
     let converted = Some(Provenance::name_conversion(&[bytes; 32], Some(&[origin; 32])));
     Provenance { converted, ..Provenance::default() }
 }
@@ -26,7 +26,7 @@ impl World {
         self.bring_back(abandoned);
     }
 
-    fn bring_back(&mut self, mut abandoned: Vec<Disk>) {
+    pub fn bring_back(&mut self, mut abandoned: Vec<Disk>) {
         for (file, stored) in &self.nodes[0].disk.files {
             abandoned.iter_mut().for_each(|disk| disk.write_file(*file, stored.provenance));
         }
@@ -42,12 +42,12 @@ impl World {
         reply.take().unwrap().unwrap();
     }
 
-    fn withdraw_file_as(&mut self, file: u8, number: u32) {
+    pub fn withdraw_file_as(&mut self, file: u8, number: u32) {
         self.promises[0].asked_to_withdraw.insert(digest(file));
         self.withdraw_number(number, None);
     }
 
-    fn set_aside_at_the_first_node(&self) -> Vec<library::Digest> {
+    pub fn set_aside_at_the_first_node(&self) -> Vec<library::Digest> {
         self.first_machine().set_aside().copied().collect()
     }
 }
@@ -175,39 +175,6 @@ fn no_deposit_gets_the_date_of_a_restore_or_of_its_adoption() {
         let dates =
             world.directory.page(0).unwrap().deposits.into_iter().map(|it| it.reading.month);
         assert_eq!(Vec::from_iter(dates), [None, None]);
-    }
-}
-
-#[test]
-fn files_that_stood_side_by_side_in_a_lost_history_are_both_adopted() {
-    for mut world in worlds() {
-        let (backup, earlier) = world.back_up_all();
-        [1, 2].into_iter().for_each(|file| world.save_conversion(file));
-        let abandoned = world.copy_disks();
-        world.go_back(backup, earlier);
-        world.start_lab();
-        world.save([3]);
-        world.bring_back(abandoned);
-        let history = world.directory.present_history(0);
-        assert!(history.len() == 3 && history[0] == digest(3));
-    }
-}
-
-#[test]
-fn files_of_two_lost_histories_do_not_double_each_other() {
-    for mut world in worlds() {
-        let (backup, earlier) = world.back_up_all();
-        let abandoned = [1, 2].map(|file| {
-            world.save_conversion(file);
-            let disks = world.copy_disks();
-            world.go_back(backup, earlier.clone());
-            world.start_lab();
-            disks
-        });
-        world.save([3]);
-        abandoned.into_iter().for_each(|disks| world.bring_back(disks));
-        assert_eq!(world.directory.present_history(0), [3, 1].map(digest));
-        assert_eq!(world.set_aside_at_the_first_node(), [digest(2)]);
     }
 }
 

@@ -40,12 +40,12 @@ impl<'a> Chains<'a> {
     /// Those of the deposits that come before the file `new` in its run.
     fn withdrawals_before(self, new: Digest, link: ShortDigest) -> Vec<RunWithdrawal> {
         let before = reach(self.named_by(new, link), |it| self.predecessor(it));
-        let links = before.iter().map(|it| directory::replacement_link(&it.digest, 0));
-        let of_deposit = |first: ShortDigest| {
-            let all = self.ledger.marks().withdrawals(first);
-            all.take_while(move |it| stem(&it.link) == stem(&first))
-        };
-        links.flat_map(of_deposit).collect()
+        before.iter().flat_map(|it| self.withdrawals_of(it.digest)).collect()
+    }
+
+    pub fn withdrawals_of(self, file: Digest) -> impl Iterator<Item = RunWithdrawal> {
+        let first = directory::replacement_link(&file, 0);
+        self.ledger.marks().withdrawals(first).take_while(move |it| stem(&it.link) == stem(&first))
     }
 
     /// What must be secured before the file `new` is recorded with this link.

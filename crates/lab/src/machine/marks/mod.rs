@@ -68,7 +68,8 @@ pub enum Mark {
     Kept(ShortDigest),
     /// The run of the deposit that it names was withdrawn or retired, if its link is ended.
     Withdrawal(RunWithdrawal),
-    /// A curator has sent a replacement to a node that knew of the withdrawal with this hash.
+    /// A curator has sent a replacement to a node that knew of the withdrawal with this hash, or has
+    /// given [the answer](super::rivals) that has it.
     Overridden(DigestStart),
     /// The curators have been asked about this file, which such a withdrawal had not known.
     Questioned(DigestStart),

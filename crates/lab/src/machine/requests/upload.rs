@@ -20,6 +20,7 @@ use super::removal::{Removal, Removed};
 use crate::machine::protocol::{Action, RequestId};
 use crate::machine::recognition::Recognised;
 use crate::machine::refusal::Refusal;
+use crate::machine::rivals::note_answer;
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
 use crate::machine::submission::{LedgerState, Submission};
@@ -180,6 +181,9 @@ impl Uploading {
                     return self.judge_again(turn);
                 }
                 let verdict = judge_copies(&self.upload, (digest, *reread), &comparison, inventory);
+                if matches!(verdict, Verdict::Saves { .. }) {
+                    note_answer(digest, &self.upload.answer, &mut services.inventory);
+                }
                 self.save(verdict, *judgement, services, turn)
             }
             (Stage::Staging(judged_at), Some(Finding::Staged(deposit))) => {
