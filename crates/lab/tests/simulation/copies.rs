@@ -24,6 +24,8 @@ pub struct CopyModel {
     scans: BTreeMap<Digest, u32>,
     /// By lab: the deposits that only a command or a watcher has sent.
     compared: BTreeSet<(usize, Digest)>,
+    /// By lab: the files that were ever sent with leave to revive something.
+    reviving: BTreeSet<(usize, Digest)>,
 }
 
 impl CopyModel {
@@ -77,6 +79,9 @@ impl World {
     }
 
     fn send_copy(&mut self, node: NodeId, mut upload: Upload) {
+        if !upload.answer.revive.is_empty() {
+            self.copies.reviving.insert((self.nodes[node].lab, upload.bytes));
+        }
         trace!(self, "curator: sends {} to node {node}", files::abridge(&upload));
         self.request(node, Request::Admit, move |world, admitted| {
             let machine = &world.nodes[node].running.as_ref().unwrap().machine;
@@ -161,10 +166,24 @@ impl World {
         all.filter(|it| it.upload.bytes == *digest && !it.is_outrun).cloned().collect()
     }
 
+    /// The directory has just numbered a file for which no upload is under way.
+    fn check_adoption(&self, lab: usize, digest: Digest) {
+        let page = self.directory.page(lab).unwrap();
+        let withdrawn = page.deposits.iter().filter(|it| page.withdrawn.contains(&it.number));
+        let mut others = withdrawn.map(|it| it.digest).filter(|it| *it != digest);
+        let is_first = FILES.map(files::digest).any(|it| it == digest)
+            && page.deposits.last().is_some_and(|it| it.reading.provenance.replaces.is_none());
+        let is_revival = is_first && others.any(|it| self.copies.overlap(&digest, &it));
+        let is_asked = self.copies.reviving.contains(&(lab, digest));
+        assert!(!is_revival || is_asked, "a withdrawn scan is adopted unasked");
+    }
+
     /// The directory has just given the deposit a new number.
     pub fn check_copies(&mut self, lab: usize, digest: Digest, uploads: &[ModelUpload]) {
-        if uploads.is_empty() || !self.copies.scans.contains_key(&digest) {
+        if !self.copies.scans.contains_key(&digest) {
             return;
+        } else if uploads.is_empty() {
+            return self.check_adoption(lab, digest);
         }
         let (page, promises) = (self.directory.page(lab).unwrap(), &self.promises[lab]);
         let fault_of = |ModelUpload { upload, confirmed, lacked, .. }: &ModelUpload| {
