@@ -18,7 +18,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | T2, T11, T14 | [Some faults were never tried, and a checker misses a planted bug](T2-some-faults-were-never-tried.md) |
-| W486 | [A deposit that comes back from a lost history can wait for its curator needlessly](W486-displaced-file-waits-needlessly.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
@@ -107,6 +106,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W496, W497 | [A lone node that had lost an unpublished file could stay behind](W496-lab-stays-behind-a-lost-file.md) |
 | W498 | [After a node had lost its keys, the directory could keep a context that nobody could open](W498-context-is-not-sealed-again.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
+| W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
+| W486 | [A deposit that came back from a lost history waited for its curator needlessly](W486-displaced-file-waits-needlessly.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
 | W211 | [A move under another name was no handover](W211-move-under-another-name.md) |

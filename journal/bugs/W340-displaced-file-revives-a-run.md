@@ -19,7 +19,7 @@ A file with a rival stays set aside, and `lab settle --adopt` asks about it. It 
 | Compare only the sources' digests | A merged file has several runs, and one run has several exports |
 | Let every deposit be a rival | A copy that was saved beside an earlier deposit would stay set aside, and a deliberate revival would be erased. So a ledger now marks where it has given up its numbers |
 
-Two files of one lost history that share scans are rivals too, since nothing says that they met. The second then waits for its curator.
+[W486](W486-displaced-file-waits-needlessly.md) and [W571](W571-restore-doubles-a-library.md) have since changed which deposits are rivals.
 
 ## Tests
 
