@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use context::{ContextFilter, DepositContext, Field};
-use directory::{ContextVersion, LabChange, RecordedDeposit, SealedName};
+use directory::{ContextVersion, LabChange, Losses, RecordedDeposit, SealedName};
 use library::Digest;
 use rand::prelude::*;
 use search::Answer;
@@ -162,6 +162,29 @@ impl World {
         let lost =
             Vec::from_iter(files.copied().filter(|_| self.directory.restores > 0 || has_new_key));
         self.contexts.lost.extend(lost);
+    }
+
+    /// Once no loss is open, a node may erase the context of a file that it lacks, and that has lost its
+    /// record. The file may then come back without one. It has just rewritten its `old` ledger.
+    pub fn note_swept_contexts(&mut self, node: NodeId, old: &[Fact]) {
+        let Node { lab, disk, .. } = &self.nodes[node];
+        if old.is_empty() || !self.promises[*lab].has_lost_a_disk {
+            return;
+        }
+        let losses = Losses::from_iter(self.directory.state.losses_of(LabId(*lab as u32)));
+        let files_in = |facts: &[Fact]| {
+            let file = |it: &Fact| if let Fact::Context(it) = it { Some(it.digest) } else { None };
+            BTreeSet::from_iter(facts.iter().filter_map(file))
+        };
+        for file in files_in(old).difference(&files_in(&disk.ledger)) {
+            if losses.open().next().is_none()
+                && !disk.files.contains_key(file)
+                && !self.directory.present_history(*lab).contains(file)
+                && self.promises[*lab].lost_receipts.iter().any(|it| it.1 == *file)
+            {
+                self.contexts.changes_mut(*lab, *file)[0].outranked_at = None;
+            }
+        }
     }
 
     /// A node may crash with a context that only the directory has, and come back with a new key.

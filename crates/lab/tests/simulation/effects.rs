@@ -207,10 +207,10 @@ impl World {
             }
             Action::SaveLedger { facts, replaces } => {
                 assert!(replaces || disk.is_ledger_whole, "a damaged ledger file is appended to");
-                if replaces {
-                    (disk.ledger, disk.is_ledger_whole) = (Vec::new(), true);
-                }
+                let old = if replaces { std::mem::take(&mut disk.ledger) } else { Vec::new() };
+                disk.is_ledger_whole = true;
                 disk.ledger.extend(facts);
+                self.note_swept_contexts(id, &old);
                 self.on_disk(id, move |world| {
                     let disk = &mut world.nodes[id].disk;
                     disk.synced_ledger = disk.ledger.clone();
