@@ -895,8 +895,8 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The simulated operator's adoptions | Seed 33,054,371 of the plan with copies failed. The operator had adopted a copy of a withdrawn scan, about which the curators' API asks first (`curators/adoption_questions.rs`), and the checker blamed an upload of that file which was under way. The operator now adopts no such copy, as was already so for runs. The checker is unchanged | Narrower, and right, by a second reader. The API asks in that case, so the simulation no longer covers a curator who then insists |
 | The simulated operator's lost contexts | Seed 43,034,323. A tip named a confirmed correction, and the disks had only a failed one with the same count and a higher author. The operator took that for a copy, and did not give the context again. A copy must now be that very version, marked as copied or not, or a higher one | The operator helps in one more case, in which no disk has the correction. The lab must still say that it is lost. **A little weaker,** and accepted by a second reader. It still needs a lost disk and a restore, and a correction that only the tip has must now be reported |
 | The simulation's possible contexts | Seed 43,399,628. Without a lost disk, every deposit had to have a context that some upload gave. But an upload that names a deposit gives none, and is a first reading if a restore has undone that record. "No context" is now possible for a file that came so, until a context of it is confirmed | As strict for every other file, and for every confirmed context, by a second reader. **A little weaker** in one way: it takes the machine's word that the upload replaces nothing, so a machine that overlooked a predecessor would no longer fail this rule |
-| The promise check's rule for a lab with one sound node (LIV-3) | It owed every such lab. Since W230, a node that has missed a change of policy is `behind` until a peer brings it, as `access.md` and the contract say. A lab is now excused only if one of its nodes has a fault, and each of its sound nodes was unreached by a change and has not had 5 s since with a peer that has it. Any reason is excused, since the node with the fault may give it: one that woke was `overloaded` in both runs that met the case | **Weaker** by that case, which the documents require. Three planted breaches hold its edges: a fault that parts no peers, a node that was reached, and 5.1 s with its peer. Written by the checker, and not yet read by another |
-| The promise check's rule for omitted lists (COV-3) | Any `retired_omitted` was a breach, since no run was to retire over 10,000 deposits. With twelve labs, part 6 does so after 470 s, and the check then took every such deposit for searched. Its clients now fetch the lists, and all rules judge the answer with them. An omission is a breach unless there are over 10,000, and so is a wrong count or a list that no gateway gives | The old rule contradicted the contract. As strict below 10,000, with three more planted breaches. Beyond that, the hits of an answer whose list a fault has lost go unjudged, and over 1% of those void the run. Not yet read by another |
+| The promise check's rule for a lab with one sound node (LIV-3) | It owed every such lab. Since W230, a node that has missed a change of policy is `behind` until a peer brings it, as `access.md` and the contract say. A lab is now excused only if one of its nodes has a fault, and each of its sound nodes was unreached by a change and has not had 5 s since with a peer that has it. Any reason is excused, since the node with the fault may give it: one that woke was `overloaded` in both runs that met the case | **Weaker** by that case, which the documents require. Three planted breaches hold its edges: a fault that parts no peers, a node that was reached, and 5.1 s with its peer. Accepted by a second reader |
+| The promise check's rule for omitted lists (COV-3) | Any `retired_omitted` was a breach, since no run was to retire over 10,000 deposits. With twelve labs, part 6 does so after 470 s, and the check then took every such deposit for searched. Its clients now fetch the lists, and all rules judge the answer with them. An omission is a breach unless there are over 10,000, and so is a wrong count or a list that no gateway gives | The old rule contradicted the contract. As strict below 10,000, with three more planted breaches. Beyond that, the hits of an answer whose list a fault has lost go unjudged, and over 1% of those void the run. Accepted by a second reader |
 | The promise check's first deposits | The labs are filled side by side, and no longer in turn, which took five minutes of part 4 | The same files and rules |
 | The upgrades in `.ci/rest` | They get new seeds. That to the made-up level, with mishaps, runs among the other jobs on eight cores, and no longer first on all | The same rules, on fewer cores |
 | The simulated operator, after an ordinary restore | Seed 43,908,723 of `several_readings` failed one second after the faults. A node that was cut off from its peer had declared a dispute, and it ends that by itself 1.9 s after the faults. The operator now settles nothing there, and the schedule fails if the dispute lasts 6 s | **Weaker,** and accepted by a second reader. A dispute of up to 6 s now passes, in which the lab is missing and says so. No operator helps, and the other rules apply meanwhile |

@@ -81,6 +81,29 @@ The runs of e8c0a13a shared their cores with each other and with other work. The
 That is [W230](bugs/W230-node-without-peers-ignores-a-noted-block.md)'s fix at work, which the contract allows. The check's rule is older, and owes every lab that has one node without a fault. It is unchanged, so any part can fail in this way.
 In the same spell the lab was `stalled` twice as the fault began, and `overloaded` four times as it ended. Those six are real, and of the kind of K52.
 
+## The first runs at the check's own size
+
+A second checker, who had written none of the product, ran these as `.ci/rest` does: twelve labs, the default rates, and twelve cores of their own, eight of them for the nodes. The machine's other 20 cores were busy.
+*Draft* is a build between 9eae33c0 and the fix of W500, with most of that fix.
+
+| Run | Commit | Seed | Faults | Answers | Limit | Result |
+|---|---|---|---|---|---|---|
+| Part 6 | 5097b25a | 8206 | | | 1,024 to 291 | **Failed** by W500, by one replacement ([W600](bugs/W600-outrun-replacement-waits-for-its-own-file.md)), and by a fault of the check. It was stopped before its planted breaches. All nine episodes met their goals |
+| Part 4 | 5097b25a | 8204 | 26 | 157,538 | 787 throughout | **Failed** by 58 slow or refused changes ([F1001](bugs/F1001-slow-deposits-and-behind-on-far-links.md) and W600), and one far lab that was `deadline`, like F1371 |
+| Part 1 | Draft | 8211 | 110 | 440,928 | 1,730 to 1,504 | Passed, with 16 late answers of a frozen gateway (F31) |
+| From the real 0.4.0, on eight cores | Draft | 8221 | 46 | 15,217 | | Passed, with 19 verdicts that rest on timing. 7,048 of 7,050 batches were good |
+| Part 5 | Draft | 8215 | 21 | 225,669 | 2,249 to 1,956 | Passed. Twelve labs grew by 9%, so the 16% had come from running six |
+
+**The check could not have passed at its own size.** After 470 s, twelve labs have retired over 10,000 deposits, and answers omit the longer lists, as the contract allows. The check had assumed that no run gets so far, and reported 26,297 wrong answers in part 6.
+All of them lie after the first omission. That record has no lists, so its last 77 s stay unjudged. The clients now fetch the lists, and part 1 had 18,402 such answers, all exact.
+
+**Part 6 needs no lighter load.** Its scenes were tried with `--mesh-cores 6 --deposits-per-s 1`, because five changes a second had filled four cores. On eight, with five changes, they hold, so `.ci/rest` keeps the default.
+
+**The rule for W230** was [replaced](changed-tests.md#before-the-release-of-050), and tried in two small runs of 40 s with a staged scene, seeds 8230 and 8231. It excused 388 answers in the first.
+Both runs failed by the staging: its change lacked `based_on` in the first, and in the second it was a second curator, which the rules for policies do not allow for. The first also had too few labs for one planted breach.
+
+**`.ci/rest` took 69 minutes in a simulation of its scheduler,** and 57 once the first upgrade ran among the other jobs and every timed probe had its length. It then leaves no set of cores idle.
+
 ## The probes that CI leaves out
 
 **`.ci/rest` has not run as one command, nor on idle cores.** By its recorded costs it needs about an hour of 32 cores. Its probes ran twice without their controls, which have not run.

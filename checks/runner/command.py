@@ -18,7 +18,7 @@ LAST_RELEASE = "bdb559a3"
 PROBE_LIMIT_S, CHECK_LIMIT_S, BUILD_LIMIT_S = 400, 1800, 4 * 3600
 CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: [], 6: []}
 MISHAPS = ["--mishaps", "--rate", "30"]
-CHECK_SECONDS = {"part-1": 700, "part-2": 700, "part-3": 620, "part-6": 700, "part-5": 300, "upgrade": 200, "upgrade-mishaps": 200, "next-level-mishaps": 200}
+CHECK_SECONDS = {"part-1": 670, "part-2": 760, "part-3": 640, "part-4": 460, "part-5": 290, "part-6": 700, "upgrade": 170}
 
 
 def share_of(text: str) -> slice:
