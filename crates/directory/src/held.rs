@@ -11,7 +11,7 @@ use net::{Endpoint, Revoked};
 use spectra::LabId;
 use tokio::sync::watch;
 
-use crate::keepers::Word;
+use crate::keepers::{Panel, Word};
 use crate::missed_removals::MissedRemovals;
 use crate::revocation::{Seal, expiry_of, in_force, level_of};
 use crate::storage::file;
@@ -144,6 +144,15 @@ impl HeldRevocations {
 
     pub(crate) fn has_opened(&self, era: Era) -> bool {
         self.contents().seals.contains_key(&Revocation::Opened(era))
+    }
+
+    /// The seats of the latest panel of keepers that the node has heard of.
+    pub(crate) fn panel_size(&self) -> usize {
+        let numbered = |number| Revocation::Panels(number, BTreeSet::new());
+        match self.contents().seals.range(numbered(0)..numbered(u64::MAX)).next_back() {
+            Some((Revocation::Panels(_, all), _)) => all.iter().map(Panel::len).max().unwrap_or(0),
+            _ => 0,
+        }
     }
 
     /// A keeper has merged every record up to the cursor. Before its era has opened, that proves nothing.

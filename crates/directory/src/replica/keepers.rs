@@ -1,6 +1,7 @@
 //! The leader hears the [keepers](crate::keepers), opens each era, and keeps their panel up to date.
 
 mod heard;
+mod rationed;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
@@ -9,6 +10,7 @@ use net::{Identity, Level, Role, Signed};
 use tokio::time::timeout_at;
 
 use self::heard::Heard;
+use self::rationed::Rationed;
 use super::Core;
 use super::peers::{Lane, PeerReply, PeerRequest};
 use crate::keepers::{
@@ -16,11 +18,18 @@ use crate::keepers::{
 };
 use crate::{Command, Cursor, DirectoryError, Notice, Revocation};
 
+/// Every refusal names so many of the awaited keepers, at most.
+const MOST_NAMED: usize = 20;
+
 #[derive(Default)]
 pub struct Keepers {
     heard: Mutex<Heard>,
     /// Held while an entry is decided on and written.
     turn: tokio::sync::Mutex<()>,
+    /// Held by the one word that waits for the next review.
+    next_review: tokio::sync::Mutex<()>,
+    reviews: Rationed<bool>,
+    awaited_names: Rationed<String>,
 }
 
 impl Keepers {
@@ -135,8 +144,15 @@ impl Core {
         if !self.machine.read().state.awaits_keepers() {
             return None;
         }
-        let heard = self.keepers.heard().clone();
-        let names = Vec::from_iter(self.awaited_to_open(&heard)).join(", ");
+        let names = self.keepers.awaited_names.recent(|| {
+            let heard = self.keepers.heard().clone();
+            let all = self.awaited_to_open(&heard);
+            let first = Vec::from_iter(all.iter().take(MOST_NAMED).map(String::as_str)).join(", ");
+            match all.len().saturating_sub(MOST_NAMED) {
+                0 => first,
+                others => format!("{first} and {others} others"),
+            }
+        });
         Some(format!(
             "half of the gateways and aggregators to hand over what they have saved; start more of \
              {names}, or if they are gone for good run `spectramesh admin recover --without-keepers \
@@ -180,10 +196,15 @@ impl Core {
         heard.panels(&now).awaited_to_open(|keeper| heard.standing(keeper, &now, judge))
     }
 
+    /// A review looks at every keeper, so all the words that come before it begins share it.
     async fn write_what_is_due(self: &Arc<Core>) -> Result<(), DirectoryError> {
-        let _turn = self.keepers.turn.lock().await;
+        let Keepers { turn, next_review, reviews, .. } = &self.keepers;
+        let Ok(waiting) = next_review.try_lock() else { return Ok(()) };
+        let _turn = turn.lock().await;
+        reviews.rested().await;
+        drop(waiting);
         let heard = self.keepers.heard().clone();
-        if self.due_record(&heard).is_none() {
+        if !reviews.fresh(|| self.due_record(&heard).is_some()) {
             return Ok(());
         }
         // What these keepers have handed over may name other panels.

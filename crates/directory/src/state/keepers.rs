@@ -41,7 +41,7 @@ impl State {
 
     /// Whether it may lack a removal that was confirmed.
     pub(crate) fn awaits_keepers(&self) -> bool {
-        !self.has_opened() && self.panels().all.iter().any(|panel| !panel.is_empty())
+        !self.has_opened() && self.revocations.latest_panels().any(|panel| !panel.is_empty())
     }
 
     pub(crate) fn has_revoked_keeper(&self, keeper: &Keeper) -> bool {

@@ -76,11 +76,18 @@ impl RevocationList {
         })
     }
 
-    /// Two histories may each have given the highest number to other panels. Then all of them count.
     pub fn panels(&self) -> Panels {
-        let number = self.all_panels().next().map_or(0, |(number, _)| number);
-        let latest = self.all_panels().take_while(|(its, _)| *its == number);
-        Panels { number, all: latest.flat_map(|(_, all)| all).cloned().collect() }
+        Panels { number: self.panel_number(), all: self.latest_panels().cloned().collect() }
+    }
+
+    /// Two histories may each have given the highest number to other panels. Then all of them count.
+    pub fn latest_panels(&self) -> impl Iterator<Item = &Panel> {
+        let number = self.panel_number();
+        self.all_panels().take_while(move |(its, _)| *its == number).flat_map(|(_, all)| all)
+    }
+
+    fn panel_number(&self) -> u64 {
+        self.all_panels().next().map_or(0, |(number, _)| number)
     }
 
     pub fn losses_of(&self, lab: LabId) -> Vec<(Loss, LossMark)> {

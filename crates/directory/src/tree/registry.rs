@@ -92,7 +92,7 @@ impl Registry {
         });
         self.drain_orders.retain(|_, (_, at)| now - *at < ORDER_LASTS);
 
-        let regions = Vec::from_iter(self.entries.keys().map(|name| self.region_of(name).clone()));
+        let regions = self.regions();
         self.entries.values_mut().zip(regions).for_each(|(entry, region)| entry.region = region);
         let serving = self.entries.iter().filter(|(_, entry)| !entry.said.is_cut_off);
         let stations = serving.map(|(name, Entry { said, region, .. })| Station {
@@ -111,17 +111,25 @@ impl Registry {
         }
     }
 
-    /// Where files name no region, it is called after the first regional that its leaves list.
-    fn region_of<'a>(&'a self, name: &'a String) -> &'a String {
+    /// That of each entry, in their order. Where files name no region, it is called after the first
+    /// regional that its leaves list.
+    fn regions(&self) -> Vec<String> {
         let named = |name: &String| self.entries.get(name)?.said.region.as_ref();
-        let of_leaf = |leaf: &'a Entry| {
-            let parents = leaf.said.listed_parents.iter();
-            (leaf.said.region.as_ref())
-                .or(parents.clone().filter_map(named).min())
-                .or(parents.min())
-        };
-        let leaves = self.entries.values().filter(|it| it.said.listed_parents.contains(name));
-        of_leaf(&self.entries[name]).or_else(|| leaves.filter_map(of_leaf).min()).unwrap_or(name)
+        let own = Vec::from_iter(self.entries.values().map(|Entry { said, .. }| {
+            let parents = said.listed_parents.iter();
+            let of_parents = || parents.clone().filter_map(named).min().or(parents.clone().min());
+            said.region.as_ref().or_else(of_parents)
+        }));
+        let mut of_leaves = BTreeMap::<&String, &String>::new();
+        for (leaf, region) in self.entries.values().zip(&own) {
+            for (parent, region) in leaf.said.listed_parents.iter().zip(region.iter().cycle()) {
+                let least = of_leaves.entry(parent).or_insert(region);
+                *least = (*least).min(region);
+            }
+        }
+        let each = self.entries.keys().zip(own);
+        each.map(|(name, own)| own.or(of_leaves.get(name).copied()).unwrap_or(name).clone())
+            .collect()
     }
 
     fn has_heard_everybody(&self, now: Instant) -> bool {
