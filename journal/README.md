@@ -147,6 +147,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [real-network.md](real-network.md) | Why a mesh on really delayed packets did far worse than on the simulator, and why nodes restart BBR |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
 | [starved-machines.md](starved-machines.md) | Labs that share a starved machine catch up together, and the full size is predicted in virtual time |
+| [directory-at-full-width.md](directory-at-full-width.md) | Why 672 keepers overloaded the directory, and kept it from restarting |
 | [where-the-time-goes.md](where-the-time-goes.md) | The phases of a search and the machines' time, measured on real machines |
 | [reading-requests.md](reading-requests.md) | JSON at the gateway |
 

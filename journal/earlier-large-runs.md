@@ -105,3 +105,56 @@ At 625cc1d, before the fix, the second run's machines gave 49.94% good batches a
 ## The commits of the raw reports
 
 They are in [reports/](reports). `second-8-machines.json` is of 38066bc, `full-size.json` of 4b646e7, `second-network-real-before.json` of 625cc1d, `real-network.json` of c566a19 and `real-network-64.json` of dadc861.
+
+## The second full-size run
+
+At 598d774, with `--seed 2704 --stragglers-s 60`, on 256 machines of 8 cores.
+
+![The wait, and the shares of covered labs and of good and refused batches](images/second-full-size.png)
+
+| Batches a second | Mean batch | Seconds | [Good](../docs/evaluation/measuring.md#good-batches) | Labs covered | Refused | Good spectra a second | Wait, median and 99th percentile | Cores used |
+|---|---|---|---|---|---|---|---|---|
+| 400 | 100 | 30 | 53.5% | 99.70% | 0.03% | 20,985 | 890, 977 ms | 930 |
+| 400 | 150 | 30 | 50.6% | 62.9% | 37.0% | 30,250 | 840, 976 ms | 906 |
+| 400 | 200 | 30 | 31.2% | 47.1% | 52.8% | 24,980 | 882, 978 ms | 889 |
+| 800 | 100 | 30 | 32.0% | 47.3% | 52.6% | 25,399 | 843, 974 ms | 902 |
+| **400** | **100, with nodes killed** | 180 | **27.8%** | **99.76%** | 0.01% | 11,014 | 839, 975 ms | 928 |
+
+No size passed, so the last two steps used the smallest.
+
+| Goal | Result |
+|---|---|
+| 99% good in the last step, at a mean of 150 or more | **Missed:** 27.8% at a mean of 100 |
+| 99% good with full batches | **Missed:** 31.2% |
+| Every failing step keeps 80% of the best step's good spectra a second | **Missed:** 69%, 100%, 83%, 84% and 36% |
+| No violation, with 2,000 spectra held against brute force | Met. 2,539 spectra from 32 narrow ranges of precursors were checked, and none was wrong |
+| Every deposit is accounted for | Met. All 10,747 were acknowledged, typically in 1.1 s |
+
+**Halfway through the last step,** the directory's leader, a gateway, a regional, a leaf and 20 labs were killed, and the labs were started again.
+Nineteen were back after 13 to 60 s, and no batch was lost for lack of one of them from 5 s later on. The largest, of 48.7 million spectra, was still rebuilding its index when the step
+ended 90 s later. A lab that is never back counts as healthy from 7 s after the kill, so no batch was good from then on. With that lab excused, 69.6% were good.
+Before the kill, 50.5% were.
+
+### Its bottleneck
+
+A good batch needs every one of the 256 machines, and **at any moment some machine was not getting its CPU.** *Stolen* time is that in which a virtual
+core is ready to run and its host runs something else.
+
+| At 400 batches a second of 100 | |
+|---|---|
+| Stolen time, mean of the machines | 7.1% |
+| The same, on the worst machine | 32% |
+| Machines that lost over a tenth | 65 |
+| The median machine was busy, stolen time included | 55% |
+| CPU for a query at a lab | 11.1 µs |
+| Memory of the labs | 6.9 TB |
+
+- **The missing labs were on those machines.** In each step, the machines that lost over a tenth had 60% to 94% of the misses. The one that was missed most was another in each step.
+  Answers named their labs as `overloaded` or `deadline`. In the last step, the worst machine of any 5 s lost between 25% and 49%.
+- **The lab that was never back** was on a machine that lost about a quarter of its time. A rebuild gets only what searches leave, which was a sixth of that machine.
+- **Above a mean of 100, gateways admitted 38,000 spectra a second,** whatever was offered, while over half of the cores were idle. They steer by the delay that a fifth
+  of the labs share, and cannot tell a stolen core from a full one.
+- **We do not know that the hosts alone are to blame.** While the labs were being filled, with every core busy, only 1% of the time was stolen. So the loss comes with cores
+  that sleep and wake, and our code may provoke it.
+
+Filling took 187 to 265 s, and every machine kept at least 2.4 GiB of memory free. [The journal](full-size-run.md#the-second-run) has the rehearsal, and the faults that it found.

@@ -181,7 +181,7 @@ lab, because among 2,000 some lab is always behind. The only cure is a cheaper q
 
 ## The second run
 
-At 598d774, once. It missed, and [the evaluation](../docs/evaluation/full-size.md) has the figures. Four faults were mended before it.
+At 598d774, once. It missed, with [these figures](earlier-large-runs.md#the-second-full-size-run). Four faults were mended before it.
 
 - **Deposits were given up too soon.** A receipt had come to take about 1 s, which was all that a step waited after its last answer. A step now waits until 5 s after its end, so the pause
   between steps is 7 s and not 3. Every deposit of the run was acknowledged. The same limit may explain the first run's three, but its report does not say.

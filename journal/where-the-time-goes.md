@@ -76,7 +76,17 @@ What we tried on the second mesh, live and at 400 batches of 100, was lost in th
 
 ## The same at eca6131e, with the meshes swapped
 
-[The evaluation](../docs/evaluation/full-size.md#eight-of-those-machines-with-this-release) has the good shares. The new code had no link-time optimisation, which is worth about 2%, and the machines were not timed first.
+Eight virtual Zen 5 machines held 62 whole labs, which is their true share of the target. They took 400 batches a second for 20 s a step, with `--labs 62 --seed 3201 --min-score 0.26`. That floor stands in for the thresholds of 2,000 labs, but not for their bars.
+Two such meshes ran this release and the one before it once each, in opposite order.
+
+| Mesh and release | Good at a mean of 50, 100, 150 and 200 | Stolen from the worst machine in those steps | A lab's CPU for a query |
+|---|---|---|---|
+| The first, the release before | 100, 100, 78, 49% | 30, 14, 20, 31% | 8.0 to 9.0 µs |
+| The first, this release | 99.9, 73, 29, 27% | 33, 41, 58, 52% | 8.1 to 9.1 µs |
+| The second, this release | 80, 47, 42, 26% | 57, 51, 43, 48% | 9.0 to 10.3 µs |
+| The second, the release before | 82, 45, 29, 22% | 51, 50, 49, 47% | 9.0 to 10.5 µs |
+
+None of the new code's 1,146 checked spectra was wrong. It had no link-time optimisation, which is worth about 2%, and the machines were not timed first.
 
 **The cheaper query did not show.** An admitted query took the labs 0.90 to 1.05 of 0.4.0's CPU, step by step, where the comparison above gave 0.80 to 0.84. In the first mesh the hosts were calmer for 0.4.0, but in the second they were alike.
 So the first ratio may have been the hosts' doing, or a later change may cost on this processor. We have not found out which. Frames here have only about 700 to 1,300 queries, and the kernel was tuned on 3,200.
@@ -106,3 +116,59 @@ Eight machines leave three questions that only 256 can answer.
 3. Which load do 256 machines carry at 99%, and why are the last ones last?
 
 We expect the target to be missed, so this is a run to measure and not to pass. We expect 7 µs a query, 99% good at a mean of 25 and perhaps 50, and under half at 150 and 200.
+
+### The table
+
+At 5097b25a, once, on 256 virtual machines of 8 cores: 2,000 labs, 40 billion spectra, and 400 batches a second. [The evaluation](../docs/evaluation/full-size.md) has the command and the good shares. Times are in ms from a batch's arrival at its gateway.
+
+| Mean batch | 25 | 100 | 200, the target |
+|---|---|---|---|
+| **A researcher's wait:** typical, and the slowest 1% | 947, 1,006 | 951, 999 | 953, 1,008 |
+| The least that this network allows | About 300 | About 300 | About 300 |
+| **Spectra a second:** offered, admitted, good | 10,000, 9,700, 550 | 40,000, 23,400, 710 | 80,000, 26,400, 790 |
+| The most that this memory allows | About 120,000 | About 120,000 | About 120,000 |
+| **Phases,** typical and slowest 1%: the first wave is over | 200, 320 | 180, 300 | 180, 520 |
+| Half of the labs have replied | 640, 900 | 680, 900 | 680, 940 |
+| Nine tenths have | 720, 940 | 740, 940 | 740, 940 |
+| The last has, or the gateway gives up on it | 940, 940 | 940, 960 | 940, 960 |
+| The long tail, typically | Over 220 | Over 200 | Over 200 |
+| **A request at a machine,** mean: the median machine, the one at nine tenths, the last | 94, 127, 227 | 149, 211, 258 | 159, 218, 263 |
+| Of that, the wait for a tick | 27 | 32 | 33 |
+| **The quicker nine tenths of the machines:** computing | 18% | 34% | 37% |
+| In Linux, which has the sending | 10% | 8% | 8% |
+| On disk | 0.6% | 0.1% | 0.0% |
+| Waiting for the host to run them | 12% | 13% | 12% |
+| Idle, waiting for requests | 60% | 44% | 44% |
+| **The machine that was missed most:** computing, in Linux, stolen, idle | 11, 10, 70, 9% | 13, 10, 66, 10% | 13, 9, 67, 10% |
+| A query's CPU there, and on the quicker half, µs | 39, 17.5 | 30, 13.6 | 33, 12.9 |
+| Machines that lost over a quarter, and their share of the misses | 63, 59% | 51, 81% | 48, 81% |
+
+- **The least wait** is one round trip to the farthest region, which is 241 ms in the mean of the eight, and about 60 ms for the hops inside two regions. The CPU of one batch, spread over all cores, adds 2 ms.
+- **The most spectra** follow from [the kernel's 379 cold lines a query](families.md#the-roofline), at 22 ns each when all cores ask. That is 8.5 µs at each of 2,000 labs, on 2,048 cores. It is the limit of this index on a Zen 3, and not of every index. The target needs two thirds of it.
+- So a batch takes 3.2 times the least wait, and the mesh admits 22% of what its memory allows. Under 1% of that is good.
+- The phases are bounds of buckets of 20 ms. The last is cut off at 940 ms, so the true tail is longer. A starved machine's own mean is too low as well, since it sheds requests at once.
+- The busiest machine sent 274 Mbit/s. The machines' tunnels took 41 to 44 cores in all, and the gateways and aggregators 70 to 83.
+
+### Why the last were last
+
+**They were slower machines, by their hosts' doing.** They had no more work: the time of a machine's requests follows its stolen time with a correlation of 0.57 to 0.80, and its number of labs with one of -0.1.
+The three that were missed most were the same in every step, and lost 59 to 70%. In each second, 37 to 59 machines lost over 30%. A query also takes twice the CPU there, so such a machine does a sixth of a calm one's work.
+
+At a mean of 25 the worst gets 70,000 queries a second for its seven labs, which at 39 µs need 2.7 cores. Its host left it 2.4, for those and all else. No order of its work can make those batches good.
+
+### Wrong guesses
+
+- **We expected 99% at a mean of 25.** Eight machines had carried a mean of 50 twenty minutes earlier, with 100% good, though one lost 34%. The worst of 256 is far worse than the worst of eight.
+- **We expected 7 µs a query.** Those eight took 6.6 to 9.2 at a mean of 200, with a floor of 0.26 and frames of about 1,200 queries. The full size took 13.7, and 8.6 to 13.7 on machines that lost under 2%.
+- **We allowed eight minutes for filling.** Half of the machines were done after 373 s, but nine were not when the load began, and a build gets only what searches leave. So in the first seven steps no batch at all was good, and we ran the steps again on the filled mesh. `journal/reports/third-full-size-unfilled.json` has those seven, with 800 batches of 200 among them: 81% were refused.
+- **We had not thought of the directory.** It [collapsed at that restart](directory-at-full-width.md).
+
+### What stands in the way at full size
+
+| Cause | Measurement | What would end it |
+|---|---|---|
+| Every batch needs the worst of 256 machines | At an eighth of the target, the quicker nine tenths idle for 60%, and 7% are good | A second node for each lab, on another machine. [That carried 2,000 thin labs](many-machines.md#going-around-a-slow-machine) past starved machines. At full size it needs 15 TB of memory, and these machines have 8.6 |
+| A query costs too much | 10 µs on a calm machine, so 1,600 cores for the labs alone | An index with about half as many cold lines. Three attempts found none |
+| Half of the labs reply only after 640 ms, even at a mean of 25 | 200 of those are the first wave, and under 1% of the batches had a guessed threshold | Guesses that hold under load. They would add 200 ms of slack, which helps a machine that stalls and not one that is too slow |
+
+The first cannot be cured on this hardware, since nothing else holds a starved machine's spectra. We stopped there.

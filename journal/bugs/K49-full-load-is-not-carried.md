@@ -4,11 +4,11 @@ It was found by [our run at full size](../../docs/evaluation/full-size.md). It i
 
 ## How it shows
 
-At 400 batches a second over 40 billion spectra, 28 to 31% of the batches were good, where the goal is 99%. The run has not been repeated. Eight of its machines miss their share of the load too.
+At 400 batches a second over 40 billion spectra, 1% of the batches were good, where the goal is 99%. At an eighth of that load, 7 to 13% were.
 
 ## Suspected cause
 
-The labs run out of CPU, and every batch needs every machine. [The journal](../where-the-time-goes.md#what-stands-in-the-way) has the measurements.
+Every batch needs every machine, and some get a third of their CPU from their hosts. A query also costs too much. [The journal](../where-the-time-goes.md#what-stands-in-the-way-at-full-size) has the measurements.
 
 ## Tests
 

@@ -5,6 +5,8 @@ These are of [runs that later ones replaced](../earlier-large-runs.md). They hav
 | File | Run | Machines |
 |---|---|---|
 | `second-8-machines.json` | The rehearsal of the second full-size run, with 62 labs. The first two steps began before all were filled | 8 of 8 cores |
+| `third-full-size-unfilled.json` | The first steps of the third full-size run, before all labs were filled | 256 of 8 cores |
+| `second-full-size.json` | The second full-size run | 256 of 8 cores |
 | `full-size.json` | The first full-size run | 256 of 8 cores |
 | `16-machines.json` | 128 labs of 4 million spectra: three runs each at mean batches of 100 and 200 | 16 of 8 cores |
 | `full-width.json` | 2,000 labs of 50,000 spectra | 128 of 2 cores |

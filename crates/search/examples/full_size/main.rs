@@ -24,7 +24,7 @@ use spectramesh_search::Tuning;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SECOND_RUN: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/evaluation/reports/second-full-size.json");
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../journal/reports/second-full-size.json");
 
 /// Every mean is run with every deadline and seed, each on a thread of its own. The default costs
 /// are those of the second run at full size.
