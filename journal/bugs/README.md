@@ -107,6 +107,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W498 | [After a node had lost its keys, the directory could keep a context that nobody could open](W498-context-is-not-sealed-again.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
+| W650 | [A mesh with hundreds of aggregators did not come back after a restart](W650-wide-mesh-does-not-survive-a-restart.md) |
 | W486 | [A deposit that came back from a lost history waited for its curator needlessly](W486-displaced-file-waits-needlessly.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |
 | W210 | [A node that was taken out of `peers` gave withdrawn deposits across a cut](W210-dropped-node-is-covered-across-a-cut.md) |
