@@ -54,6 +54,8 @@ pub struct ContextModel {
     lost: BTreeSet<(usize, Digest)>,
     /// The files that came for a number with no context, and with none to inherit.
     pub sent_without: BTreeSet<(usize, Digest)>,
+    /// The files whose contexts each node has last tried to write. Its disk may have been full.
+    last_rewritten: BTreeMap<NodeId, BTreeSet<Digest>>,
     /// By lab: each file with the one that it was sent to replace.
     replacements: Vec<(usize, Digest, Digest)>,
 }
@@ -165,10 +167,10 @@ impl World {
     }
 
     /// Once no loss is open, a node may erase the context of a file that it lacks, and that has lost its
-    /// record. The file may then come back without one. It has just rewritten its `old` ledger.
-    pub fn note_swept_contexts(&mut self, node: NodeId, old: &[Fact]) {
+    /// record. The file may then come back without one. The node is about to write this `new` ledger.
+    pub fn note_swept_contexts(&mut self, node: NodeId, new: &[Fact]) {
         let Node { lab, disk, .. } = &self.nodes[node];
-        if old.is_empty() || !self.promises[*lab].has_lost_a_disk {
+        if !self.promises[*lab].has_lost_a_disk {
             return;
         }
         let losses = Losses::from_iter(self.directory.state.losses_of(LabId(*lab as u32)));
@@ -176,7 +178,9 @@ impl World {
             let file = |it: &Fact| if let Fact::Context(it) = it { Some(it.digest) } else { None };
             BTreeSet::from_iter(facts.iter().filter_map(file))
         };
-        for file in files_in(old).difference(&files_in(&disk.ledger)) {
+        let mut old = self.contexts.last_rewritten.insert(node, files_in(new)).unwrap_or_default();
+        old.extend(files_in(&disk.ledger));
+        for file in old.difference(&files_in(new)) {
             if losses.open().next().is_none()
                 && !disk.files.contains_key(file)
                 && !self.directory.present_history(*lab).contains(file)

@@ -181,6 +181,9 @@ impl World {
 
     /// Writes now, and syncs or reports a moment later.
     fn use_disk(&mut self, id: NodeId, action: Action) {
+        if let Action::SaveLedger { facts, replaces: true } = &action {
+            self.note_swept_contexts(id, facts);
+        }
         let node = &mut self.nodes[id];
         let (disk, is_full) = (&mut node.disk, node.is_disk_full);
         let outcome = if is_full { Err(DISK_FULL.to_owned()) } else { Ok(()) };
@@ -207,10 +210,10 @@ impl World {
             }
             Action::SaveLedger { facts, replaces } => {
                 assert!(replaces || disk.is_ledger_whole, "a damaged ledger file is appended to");
-                let old = if replaces { std::mem::take(&mut disk.ledger) } else { Vec::new() };
-                disk.is_ledger_whole = true;
+                if replaces {
+                    (disk.ledger, disk.is_ledger_whole) = (Vec::new(), true);
+                }
                 disk.ledger.extend(facts);
-                self.note_swept_contexts(id, &old);
                 self.on_disk(id, move |world| {
                     let disk = &mut world.nodes[id].disk;
                     disk.synced_ledger = disk.ledger.clone();
