@@ -371,7 +371,11 @@ impl World {
             };
             let mut files = disks().flat_map(|disk| &disk.files);
             let mut facts = disks().flat_map(|disk| &disk.ledger);
-            let fault = if run.receipt == Some(losses) && run.readings_in(history, &[]).0 == 0 {
+            // A settlement gives no new number to what is withdrawn.
+            let is_dropped = run.was_asked_to_withdraw
+                && self.promises[lab].renumbered.iter().any(|it| run.digests.contains(it));
+            let is_missing = !is_dropped && run.readings_in(history, &[]).0 == 0;
+            let fault = if run.receipt == Some(losses) && is_missing {
                 Some("a run that has a receipt is lost")
             } else if let Some((file, _)) = files.find(|it| is_gone(it.0) && !is_unrelated(it)) {
                 trace!(self, "recovery: {} stays", files::name(file));
