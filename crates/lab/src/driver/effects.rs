@@ -47,8 +47,10 @@ impl Effects {
     /// Returns the event in which the action ends, if it has one.
     pub async fn perform(&self, action: Action, progress: &impl ProgressSink) -> Option<Event> {
         let Effects { lab, storage, directory, peers, .. } = self;
-        let compare =
-            |peer: PeerId, own| peers[peer].compare(own, move |it| progress.link_version(peer, it));
+        let compare = |peer: PeerId, own, event: fn(PeerId, Result<_, String>) -> Event| {
+            let on_version = move |it| progress.link_version(peer, it);
+            peers[peer].compare(own, on_version, move |it| progress.tell(event(peer, Ok(it))))
+        };
         Some(match action {
             Action::Reply(..)
             | Action::ReadUpload(..)
@@ -144,15 +146,13 @@ impl Effects {
                 let replaced = Restoration { withdrawn, ..Restoration::default() };
                 Event::Published(directory.in_era(era).restore(replaced, publication).await)
             }
-            Action::Compare(peer, own) => match compare(peer, own).await {
-                Err(LinkError::Revoked(_)) => Event::PeerRevoked(peer),
-                answer => Event::Compared(
-                    peer,
-                    answer.map_err(|error| format!("{}: {error}", peers[peer].address)),
-                ),
+            Action::Compare(peer, own) => match compare(peer, own, Event::Compared).await.err()? {
+                LinkError::Revoked(_) => Event::PeerRevoked(peer),
+                error => Event::Compared(peer, Err(format!("{}: {error}", peers[peer].address))),
             },
             Action::Hurry(peer, own) => {
-                Event::Hurried(peer, compare(peer, own).await.map_err(|it| it.to_string()))
+                let error = compare(peer, own, Event::Hurried).await.err()?;
+                Event::Hurried(peer, Err(error.to_string()))
             }
             Action::Offer(peer, digest) => {
                 let recorded = progress.recorded_reading(&digest).map(|it| it.provenance);

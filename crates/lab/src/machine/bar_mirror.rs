@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use directory::{DirectoryError, Era};
 use library::Digest;
 
+use super::bars::marks_first;
 use super::directory_reconciler::DirectoryReconciler;
 use super::inventory::Inventory;
 use super::ledger::Ledger;
@@ -23,6 +24,8 @@ pub struct BarMirror {
     /// The era in which the directory has the `recorded`. The ledger has them all too.
     era: Option<Era>,
     recorded: BTreeSet<Digest>,
+    /// The first so many of the ledger's bars are among those.
+    compared: usize,
     writing: Vec<Digest>,
     writing_in: Option<Era>,
     writes: Rounds,
@@ -56,7 +59,7 @@ impl BarMirror {
 
     pub fn on_read(&mut self, era: Option<Era>, digests: Vec<Digest>, inventory: &mut Inventory) {
         digests.iter().for_each(|digest| _ = inventory.take_bar(*digest));
-        (self.era, self.recorded) = (era, digests.into_iter().collect());
+        (self.era, self.recorded, self.compared) = (era, digests.into_iter().collect(), 0);
     }
 
     /// It waits for the `era` in which the directory lacks no record, so that no withdrawal gets
@@ -66,7 +69,7 @@ impl BarMirror {
             return;
         };
         if self.era.replace(era) != Some(era) {
-            self.recorded.clear();
+            (self.recorded, self.compared) = Default::default();
         }
         let is_due = self.recorded.len() < ledger.bar_count() || self.writes.is_awaited();
         self.pause_until.take_if(|_| self.is_declined && self.writes.is_awaited());
@@ -74,7 +77,10 @@ impl BarMirror {
             return;
         }
         self.writes.begin();
-        self.writing = ledger.bars().filter(|it| !self.recorded.contains(it)).collect();
+        let (bars, is_recorded) = (ledger.bars().in_order(), |it| self.recorded.contains(it));
+        self.compared += bars.after(self.compared).take_while(|it| is_recorded(*it)).count();
+        debug_assert!(bars.iter().take(self.compared).all(is_recorded));
+        self.writing = marks_first(bars.after(self.compared).filter(|it| !is_recorded(*it)));
         if self.writing.is_empty() {
             self.writes.end(true);
             turn.wake_at = Some(turn.now.monotonic);

@@ -260,10 +260,11 @@ impl Inventory {
 
     /// For one of a peer's or the directory's [bars](Ledger::bars). Says whether that was news.
     pub fn take_bar(&mut self, bar: Digest) -> bool {
-        if self.ledger.has_packed_mark(&bar) {
-            return false;
-        }
-        if Mark::unpack(&bar).is_some() { self.ledger.take_bar(bar) } else { self.withdraw(bar) }
+        !self.ledger.bars().contains(&bar)
+            && match Mark::unpack(&bar) {
+                Some(_) => self.ledger.take_bar(bar),
+                None => self.withdraw(bar),
+            }
     }
 
     /// Says whether that was news.

@@ -5,7 +5,7 @@
 //! lists of records are the same history only if their running hashes agree, and
 //! [their readings](super::checked_readings) too.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use directory::{Era, RecordedDeposit, SealedName, VOLUME, extend_running_hash};
@@ -13,6 +13,7 @@ use library::Digest;
 use spectra::{History, HistoryHash, Month};
 
 use super::agreements::{Agreement, Agreements};
+use super::bars::Bars;
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
 use super::marks::{Mark, Marks, earlier, name_of, start_of};
@@ -51,11 +52,7 @@ pub struct Ledger {
     /// By digest, so that a withdrawal holds whatever number the file has or gets. It only grows.
     withdrawn: BTreeSet<Digest>,
     marks: Marks,
-    /// Packing takes a hash, and peers exchange all marks whenever they differ in one.
-    packed_marks: BTreeMap<Mark, Digest>,
-    marks_as_bars: HashSet<Digest>,
-    /// The exclusive or of the [bars](Self::bars), by which two nodes see that they have the same.
-    withdrawn_sum: Digest,
+    bars: Bars,
     /// The file gets marks as such, and not packed.
     is_typed: bool,
     /// The file may have packed ones.
@@ -299,7 +296,7 @@ impl Ledger {
         if !self.withdrawn.insert(digest) {
             return false;
         }
-        self.add_to_sum(digest);
+        self.bars.insert(digest);
         if let Some(number) = self.number_of(&digest) {
             self.records[number as usize - 1].0.name = SealedName::default();
         }
@@ -328,30 +325,19 @@ impl Ledger {
         let is_new = self.marks.insert(mark);
         if is_new {
             let bar = mark.packed();
-            self.add_to_sum(bar);
-            self.packed_marks.insert(mark, bar);
-            self.marks_as_bars.insert(bar);
+            self.bars.insert(bar);
             self.unsaved.push(Fact::Marked(mark));
             self.unsaved_bars.insert(bar);
         }
         is_new
     }
 
-    fn add_to_sum(&mut self, bar: Digest) {
-        self.withdrawn_sum.iter_mut().zip(bar).for_each(|(sum, byte)| *sum ^= byte);
-    }
-
     pub fn marks(&self) -> &Marks {
         &self.marks
     }
 
-    /// The withdrawn digests and the packed marks, as peers and the directory get them.
-    pub fn bars(&self) -> impl Iterator<Item = Digest> {
-        self.packed_marks.values().chain(&self.withdrawn).copied()
-    }
-
-    pub fn has_packed_mark(&self, bar: &Digest) -> bool {
-        self.marks_as_bars.contains(bar)
+    pub fn bars(&self) -> &Bars {
+        &self.bars
     }
 
     pub fn bar_count(&self) -> usize {
@@ -483,7 +469,7 @@ impl Ledger {
     }
 
     pub fn withdrawn_sum(&self) -> Digest {
-        self.withdrawn_sum
+        self.bars.sum()
     }
 
     pub fn is_withdrawn(&self, digest: &Digest) -> bool {
@@ -578,7 +564,7 @@ mod tests {
         assert!(!new.has_unsaved() && new.withdrawn().iter().eq(&[[7; 32]]));
         assert!(new.marks().has(Mark::Closed([1; 16])));
         assert!(new.marks().policy_changes().map(|it| it.number).eq([1]));
-        assert!(bars.iter().all(|bar| new.bars().any(|it| it == *bar)));
+        assert!(bars.iter().all(|bar| new.bars().contains(bar)));
         assert_eq!(new.withdrawn_sum(), old.withdrawn_sum());
     }
 

@@ -6,6 +6,7 @@
 
 use directory::RecordedDeposit;
 
+use super::bars::marks_first;
 use super::chains::link_of;
 use super::inventory::Inventory;
 use super::ledger::absent_from;
@@ -50,8 +51,9 @@ pub fn merge(
         false => LedgerAgreement::Lacks,
     };
     let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
-    for &digest in theirs.withdrawn.iter().flatten() {
-        needs_read |= inventory.take_bar(digest);
+    let bars = theirs.withdrawn.iter().flat_map(|all| all.iter());
+    for bar in marks_first(bars.filter(|it| !inventory.ledger().bars().contains(it))) {
+        needs_read |= inventory.take_bar(bar);
     }
     if agreement == LedgerAgreement::Includes {
         for it in &theirs.agreements {

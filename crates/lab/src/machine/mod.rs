@@ -19,6 +19,7 @@
 mod adopter;
 mod agreements;
 mod bar_mirror;
+mod bars;
 mod chain_losses;
 mod chain_upkeep;
 mod chains;
@@ -34,6 +35,7 @@ mod eraser;
 mod file_check;
 mod giving_back;
 mod grace;
+mod growing_list;
 mod hints;
 mod index_check;
 mod indexer;

@@ -11,6 +11,7 @@ use spectra::History;
 use super::agreements::Agreement;
 use super::checked_readings::surely_published;
 use super::contexts::exchange::{ContextPage, ContextProgress};
+use super::growing_list::GrowingList;
 use super::ledger::Ledger;
 
 const RECORDS_PER_MESSAGE: usize = 512;
@@ -57,9 +58,10 @@ pub struct SyncMessage {
     /// They begin with those that the receiver has, and must compare.
     pub records: Vec<RecordedDeposit>,
     pub agreements: Vec<Agreement>,
+    /// All [bars](super::bars), or nothing if the receiver seems to have the same. A link leaves out
+    /// those that it has brought the receiver before.
+    pub withdrawn: Option<GrowingList<Digest>>,
     /// All of them, or nothing if the receiver seems to have the same.
-    pub withdrawn: Option<Vec<Digest>>,
-    /// Likewise.
     pub decisions: Option<Box<Decisions>>,
     pub contexts: ContextPage,
 }
@@ -101,7 +103,7 @@ impl SyncMessage {
             base: (base, ledger.running_hash_at(base).expect("it is within the count")),
             records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),
             withdrawn: (theirs.withdrawn_sum != summary.withdrawn_sum)
-                .then(|| ledger.bars().collect()),
+                .then(|| ledger.bars().in_order().clone()),
             agreements: ledger.agreements().to_vec(),
             decisions: None,
             contexts: ledger.contexts().held().page_for(&theirs.contexts),

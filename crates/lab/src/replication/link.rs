@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use spectra::Provenance;
 use tokio::time::{Instant, timeout};
 
+use super::sent_bars::SentBars;
 use crate::access::{Cursor, UsageNews};
 use crate::machine::SyncMessage;
 use crate::storage::disk_watch::DiskHangs;
@@ -109,6 +110,7 @@ pub struct PeerLink {
     pub peer: String,
     sender: FrameSender,
     receiver: FrameReceiver,
+    sent_bars: SentBars,
 }
 
 impl PeerLink {
@@ -119,7 +121,7 @@ impl PeerLink {
             return Err(LinkError::Stranger(peer.name));
         }
         let (sender, receiver) = connection.split(MAX_FRAME_BYTES);
-        Ok(PeerLink { peer: peer.name, sender, receiver })
+        Ok(PeerLink { peer: peer.name, sender, receiver, sent_bars: SentBars::default() })
     }
 
     pub fn version(&self) -> u16 {
@@ -129,6 +131,7 @@ impl PeerLink {
     pub async fn send(&self, mut message: Message) -> Result<(), LinkError> {
         if let Message::Compare(own, ..) = &mut message {
             own.records.iter_mut().for_each(|record| record.fit_to_version(self.version()));
+            self.sent_bars.leave_out(own, self.version());
         }
         let sent = timeout(CHUNK_TIMEOUT, self.sender.send(message.encode())).await;
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)
@@ -257,7 +260,7 @@ mod tests {
             name,
             reading: directory::Reading::of(9),
         };
-        let (records, withdrawn) = (vec![record; 2], Some(vec![[7; 32]]));
+        let (records, withdrawn) = (vec![record; 2], Some(vec![[7; 32]].into()));
         let state = SyncMessage { records, withdrawn, ..SyncMessage::default() };
         vec![
             Message::Compare(Box::default(), [3; 32], 0),

@@ -4,4 +4,5 @@ pub mod budgets;
 pub mod link;
 pub mod notices;
 pub mod peer;
+mod sent_bars;
 pub mod withdrawn_hashes;

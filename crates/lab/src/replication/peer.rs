@@ -126,24 +126,27 @@ impl Peer {
         Ok(())
     }
 
-    /// Returns the name on the peer's certificate, and its answer. `on_version` is told that of the link first.
+    /// `on_version` is told that of the link. Then `on_answer` gets the name on the peer's certificate
+    /// and its answer, which it must take in at once: the link's next answer
+    /// [builds on it](super::sent_bars).
     pub async fn compare(
         &self,
         own: SyncMessage,
         on_version: impl FnOnce(u16),
-    ) -> Result<(String, SyncMessage), LinkError> {
+        on_answer: impl FnOnce((String, SyncMessage)),
+    ) -> Result<(), LinkError> {
         let Storage { names, memory, .. } = &*self.storage;
         let question = Message::Compare(Box::new(own), names.keys.own, memory.capacity());
         let error = match self.request(question).await {
             Ok((mut link, Message::Compare(theirs, name_key, capacity))) => {
                 memory.note_peer(&self.address, Some(capacity));
-                let name = link.peer.clone();
                 on_version(link.version());
                 self.storage.add_name_keys(&[name_key]);
                 self.merge_name_keys(&mut link).await?;
                 *self.failing_since.lock() = None;
+                on_answer((link.peer.clone(), *theirs));
                 self.put_back(link);
-                return Ok((name, *theirs));
+                return Ok(());
             }
             Ok(_) => LinkError::Unexpected,
             Err(error) => error,

@@ -54,7 +54,7 @@ fn answer(
 fn a_search_gets_a_peers_word_without_waiting_for_its_disk() {
     let mut now = DualClockInstant::now();
     let [mut node, mut peer] = [now; 2].map(node_with_a_slow_disk);
-    let news = SyncMessage { withdrawn: Some(vec![[1; 32]]), ..SyncMessage::default() };
+    let news = SyncMessage { withdrawn: Some(vec![[1; 32]].into()), ..SyncMessage::default() };
     assert_eq!(answer(&mut peer, news, now), None, "an ordinary answer waits");
 
     let round = node.lease().next_round;

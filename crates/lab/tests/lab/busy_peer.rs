@@ -58,6 +58,6 @@ fn a_pass_ends_although_a_peer_has_published_more_meanwhile() {
 
 #[test]
 fn a_pass_ends_although_a_peer_has_withdrawn_a_deposit_meanwhile() {
-    let news = SyncMessage { withdrawn: Some(vec![[1; 32]]), ..message(1) };
+    let news = SyncMessage { withdrawn: Some(vec![[1; 32]].into()), ..message(1) };
     assert!(is_answered_after_one_read(news));
 }

@@ -48,7 +48,8 @@ fn refusal(answer: fn(SyncMessage) -> Option<Result<SyncMessage, String>>) -> Re
 
 #[test]
 fn a_file_that_the_peer_has_just_withdrawn_is_refused_as_withdrawn() {
-    let refusal = refusal(|same| Some(Ok(SyncMessage { withdrawn: Some(vec![FILE]), ..same })));
+    let refusal =
+        refusal(|same| Some(Ok(SyncMessage { withdrawn: Some(vec![FILE].into()), ..same })));
     assert_eq!(refusal, Refusal::Withdrawn);
 }
 

@@ -288,7 +288,8 @@ impl World {
         {
             let has_decisions = decisions.is_none_or(|it| running.in_force.includes(&it));
             assert!(has_decisions, "a node ignores a decision that it heard");
-            let has_withdrawals = withdrawn.iter().flatten().all(|it| running.machine.has_bar(it));
+            let has_withdrawals =
+                withdrawn.is_none_or(|all| all.iter().all(|it| running.machine.has_bar(it)));
             assert!(has_withdrawals, "a node ignores a withdrawal that it heard");
         }
         vouches.into_iter().for_each(|eras| self.vouch(id, eras));
