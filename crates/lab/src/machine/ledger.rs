@@ -71,12 +71,18 @@ pub struct Ledger {
     unsaved_bars: BTreeSet<Digest>,
     /// The file is damaged, or something was dropped or reordered, which appending cannot say.
     needs_rewrite: bool,
+    /// The withdrawn deposits whose contexts the file may have. Only a rewrite erases one.
+    unerased_contexts: BTreeSet<Digest>,
 }
 
 impl Ledger {
     /// A file that is not `is_whole` has lost lines. What depends on a lost line is dropped too.
     pub fn from_facts(facts: Vec<Fact>, is_whole: bool) -> Ledger {
         let (mut ledger, mut records, mut retired) = (Ledger::default(), BTreeMap::new(), vec![]);
+        let withdrawn = BTreeSet::from_iter(facts.iter().filter_map(|fact| match fact {
+            Fact::Withdrawn(digest) => Some(*digest),
+            _ => None,
+        }));
         for fact in facts {
             match fact {
                 Fact::Joined => ledger.join(),
@@ -89,6 +95,9 @@ impl Ledger {
                 }
                 Fact::Marked(mark) => drop(ledger.insert(mark)),
                 Fact::Left => drop(ledger.leave()),
+                Fact::Context(it) if withdrawn.contains(&it.digest) => {
+                    ledger.unerased_contexts.insert(it.digest);
+                }
                 Fact::Context(context) => ledger.take_context(&context),
             }
         }
@@ -108,6 +117,15 @@ impl Ledger {
 
     pub fn has_unsaved(&self) -> bool {
         self.needs_rewrite || !self.unsaved.is_empty()
+    }
+
+    pub fn has_withdrawn_context(&self) -> bool {
+        !self.unerased_contexts.is_empty()
+    }
+
+    /// Has the next write replace the file.
+    pub fn rewrite(&mut self) {
+        self.needs_rewrite = true;
     }
 
     pub fn set_forms(&mut self, is_typed: bool, has_earlier_readers: bool) {
@@ -133,11 +151,17 @@ impl Ledger {
 
     fn take_typed(&mut self) -> (Vec<Fact>, bool) {
         let mut unsaved = std::mem::take(&mut self.unsaved);
-        // A power cut may keep only the start, and must leave no record without its context.
-        unsaved.sort_by_key(|fact| !matches!(fact, Fact::Context(_)));
+        // A power cut may keep only the start, and must leave no record without its context. Nor may it
+        // leave a withdrawal without the version of the context that it erases.
+        unsaved.sort_by_key(|fact| match fact {
+            Fact::Context(_) => 0,
+            Fact::Marked(Mark::LostContext(..)) => 1,
+            _ => 2,
+        });
         if !std::mem::take(&mut self.needs_rewrite) {
             return (unsaved, false);
         }
+        self.unerased_contexts.clear();
         let all = (self.has_joined.then_some(Fact::Joined).into_iter())
             .chain(self.records_after(0).cloned().map(Fact::Recorded))
             .chain(self.agreements().iter().cloned().map(Fact::Agreed))
@@ -169,11 +193,6 @@ impl Ledger {
     /// Whether a restart would forget this [bar](Self::bars).
     pub fn is_unsaved(&self, digest: &Digest) -> bool {
         self.unsaved_bars.contains(digest)
-    }
-
-    /// A write has failed, so nothing is known of the file.
-    pub fn distrust_file(&mut self) {
-        self.needs_rewrite = true;
     }
 
     /// Takes in the next record or a known one, and says no to any other.
@@ -302,7 +321,7 @@ impl Ledger {
         }
         self.unsaved.push(Fact::Withdrawn(digest));
         self.unsaved_bars.insert(digest);
-        self.needs_rewrite |= self.contexts.withdraw(digest);
+        self.unerased_contexts.extend(self.contexts.withdraw(digest).then_some(digest));
         true
     }
 
@@ -381,7 +400,9 @@ impl Ledger {
 
     /// No search counts the `expired` deposits any more.
     pub fn erase_contexts(&mut self, expired: &BTreeSet<u32>) {
-        self.contexts.erase(expired, |digest| self.numbers.get(digest).copied());
+        for digest in self.contexts.erase(expired, |digest| self.numbers.get(digest).copied()) {
+            self.needs_rewrite |= self.unerased_contexts.contains(&digest);
+        }
     }
 
     pub fn join(&mut self) {

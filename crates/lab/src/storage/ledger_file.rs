@@ -2,7 +2,7 @@
 //!
 //! It is needed only when the directory loses records. Each line is one fact and its checksum, so a
 //! damaged or old file knows less, and nothing false. It holds no file name. It holds the deposits'
-//! contexts, and is written anew when a deposit that has one is withdrawn.
+//! contexts, and is written anew within 8 s when a deposit that has one is withdrawn.
 //!
 //! The lab's departure is also kept outside `data_dir`, which its operator may well empty then.
 

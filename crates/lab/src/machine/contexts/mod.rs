@@ -200,15 +200,17 @@ impl Contexts {
         self.get(&digest).is_some() && self.withdrawn.insert(digest)
     }
 
-    /// Lets go of what no search can ask for: no batch counts the `expired` deposits any more.
+    /// Lets go of what no search can ask for: no batch counts the `expired` deposits any more. Returns
+    /// those whose contexts are gone.
     pub(super) fn erase(
         &mut self,
         expired: &BTreeSet<u32>,
         number_of: impl Fn(&Digest) -> Option<u32>,
-    ) {
+    ) -> Vec<Digest> {
         let is_gone = |digest: &Digest| number_of(digest).is_none_or(|it| expired.contains(&it));
         self.lacking.retain(|digest, _| !is_gone(digest));
-        for digest in self.withdrawn.extract_if(.., is_gone) {
+        let gone = Vec::from_iter(self.withdrawn.extract_if(.., is_gone));
+        for &digest in &gone {
             self.held.remove(&digest);
             self.outranked.remove(&digest);
             self.unnumbered.remove(&digest);
@@ -216,5 +218,6 @@ impl Contexts {
                 Arc::make_mut(&mut self.table).set(number, DepositContext::default());
             }
         }
+        gone
     }
 }
