@@ -4,7 +4,7 @@
 //! They stay in the order in which they came, and none is ever dropped. So whoever has had the first so
 //! many since the node started needs only the rest.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use library::Digest;
 
@@ -14,20 +14,26 @@ use super::marks::Mark;
 #[derive(Default)]
 pub struct Bars {
     in_order: GrowingList<Digest>,
-    all: HashSet<Digest>,
+    places: HashMap<Digest, usize>,
     sum: Digest,
 }
 
 impl Bars {
     pub fn insert(&mut self, bar: Digest) {
-        if self.all.insert(bar) {
+        if !self.contains(&bar) {
+            self.places.insert(bar, self.places.len());
             self.in_order.push(bar);
             self.sum.iter_mut().zip(bar).for_each(|(sum, byte)| *sum ^= byte);
         }
     }
 
     pub fn contains(&self, bar: &Digest) -> bool {
-        self.all.contains(bar)
+        self.places.contains_key(bar)
+    }
+
+    /// Whether it was there when there were only so many.
+    pub fn is_among_first(&self, count: usize, bar: &Digest) -> bool {
+        self.places.get(bar).is_some_and(|&place| place < count)
     }
 
     pub fn in_order(&self) -> &GrowingList<Digest> {

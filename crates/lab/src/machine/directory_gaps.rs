@@ -1,7 +1,5 @@
 //! Works out what a directory lacks of a ledger, with the numbers that it had.
 
-use std::collections::BTreeSet;
-
 use directory::{
     DepositPage, Losses, NewDeposit, RecordedDeposit, Restoration, SealedName, proven_prefix,
 };
@@ -22,21 +20,24 @@ pub fn up_to(count: u32, numbers: &[u32]) -> Vec<u32> {
     numbers.iter().copied().filter(|&number| number <= count).collect()
 }
 
-/// The numbers of those of the `withdrawn` that the directory has not withdrawn for good. One that a
-/// replacement has overtaken is left to the step that publishes that.
-pub fn unrecorded_withdrawals(
-    withdrawn: &BTreeSet<Digest>,
-    inventory: &Inventory,
-    page: &DepositPage,
-) -> Vec<u32> {
-    let records = withdrawn.iter().filter_map(|digest| inventory.ledger().record_of(digest));
-    let is_recorded =
-        |number| number <= final_count(page) && page.withdrawn.binary_search(&number).is_ok();
+/// The numbers of the withdrawals among the ledger's first so many `bars` that the directory has not
+/// made for good. One that a replacement has overtaken is left to the step that publishes that.
+pub fn unrecorded_withdrawals(bars: usize, inventory: &Inventory, page: &DepositPage) -> Vec<u32> {
+    let ledger = inventory.ledger();
+    let mut is_recorded = vec![false; final_count(page) as usize + 1];
+    let recorded = page.withdrawn.iter().filter(|&&number| number <= final_count(page));
+    recorded.for_each(|&number| is_recorded[number as usize] = true);
+    let numbers = (1..=ledger.count()).filter(|&number| {
+        ledger.is_withdrawn_number(number) && is_recorded.get(number as usize) != Some(&true)
+    });
+    let mut records = Vec::from_iter(numbers.filter_map(|number| ledger.record(number)));
+    records.retain(|it| ledger.bars().is_among_first(bars, &it.digest));
+    records.sort_by_key(|it| it.digest);
     let is_overtaken = |old: &RecordedDeposit| {
         let heir = inventory.chains().heir(old.digest).filter(|it| it.number > page.published);
         heir.is_some() && page.is_confirmed && !page.retired.contains(&old.number)
     };
-    records.filter(|it| !is_recorded(it.number) && !is_overtaken(it)).map(|it| it.number).collect()
+    records.into_iter().filter(|it| !is_overtaken(it)).map(|it| it.number).collect()
 }
 
 /// The files whose bins the directory needs. A `tip` adds those that may get a new number.
@@ -64,7 +65,7 @@ pub fn build(
         first: kept + 1,
         // In their old order, so that gateways which remember it still mean the same by a count.
         retired: absent_from(&up_to(kept, &page.retired), ledger.retired()),
-        withdrawn: unrecorded_withdrawals(ledger.withdrawn(), inventory, page),
+        withdrawn: unrecorded_withdrawals(ledger.bar_count(), inventory, page),
         ..Restoration::default()
     };
     files.retain(|FileDescription { deposit, .. }| {

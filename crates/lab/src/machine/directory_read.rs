@@ -2,13 +2,11 @@
 //! ledger lacks are *in doubt*: they may be from a backup's uncommitted tail or from an abandoned
 //! history, and a peer may have given their numbers to other files.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use directory::{
     DepositPage, Dispute, Era, RecordedDeposit, Settlement, Side, extend_running_hash,
 };
-use library::Digest;
 use spectra::History;
 
 use super::directory_gaps::{final_count, unrecorded_withdrawals, up_to};
@@ -29,7 +27,7 @@ pub struct DirectoryRead {
     running_hash: [u8; 32],
     truncations: u64,
     retired: Arc<[u32]>,
-    withdrawn: BTreeSet<Digest>,
+    bars: usize,
 }
 
 /// How the ledger compares with what a read of the directory gave.
@@ -57,15 +55,14 @@ impl DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
         let after = if histories_differ { 0 } else { ledger.checked.through() };
         turn.act(Action::Read { after, notes_start, reads_marks: notes_start || are_marks_due });
-        let (retired, withdrawn) = (ledger.retired().clone(), ledger.withdrawn().clone());
         DirectoryRead {
             after,
             count,
             published: ledger.published(),
             running_hash,
             truncations: ledger.truncations(),
-            retired,
-            withdrawn,
+            retired: ledger.retired().clone(),
+            bars: ledger.bar_count(),
         }
     }
 
@@ -109,10 +106,12 @@ impl DirectoryRead {
         for &number in &page.withdrawn {
             let record = match number.checked_sub(agreed + 1) {
                 Some(place) => page.deposits.get(place as usize),
+                None if inventory.ledger().is_withdrawn_number(number) => continue,
                 None => inventory.ledger().record(number),
             };
             inventory.withdraw(record.expect("only a record is withdrawn").digest);
         }
+        inventory.note_unerased_as_hashed();
         // Last, or a power cut could leave a withdrawal that looks like the administrator's act.
         inventory.set_retired(&up_to(agreed, &page.retired), turn);
         let has_lost =
@@ -125,7 +124,7 @@ impl DirectoryRead {
             // The ledger may have been cut short just now.
             || page.published < self.published.min(ledger.published())
             || inventory.chains().to_retire_again().next().is_some()
-            || !unrecorded_withdrawals(&self.withdrawn, inventory, page).is_empty();
+            || !unrecorded_withdrawals(self.bars, inventory, page).is_empty();
         DirectoryVerdict::Agrees { has_gaps }
     }
 }

@@ -258,6 +258,12 @@ impl Inventory {
         self.ledger.mark(Mark::Hashed(name_of(digest)));
     }
 
+    /// A file may have come after its withdrawal, or release 0.4 may have withdrawn it.
+    pub fn note_unerased_as_hashed(&mut self) {
+        let held = self.unerased(LogOrIndex::Log).iter().copied().filter(|it| self.holds(it));
+        Vec::from_iter(held).iter().for_each(|digest| self.note_hashed(digest));
+    }
+
     /// For one of a peer's or the directory's [bars](Ledger::bars). Says whether that was news.
     pub fn take_bar(&mut self, bar: Digest) -> bool {
         !self.ledger.bars().contains(&bar)

@@ -41,6 +41,8 @@ pub struct Ledger {
     hashes: Arc<Vec<HistoryHash>>,
     /// The records' dates, likewise.
     months: Arc<Vec<Option<Month>>>,
+    /// Whether each record's file is withdrawn, for those who go through them all.
+    are_withdrawn: Vec<bool>,
     numbers: HashMap<Digest, u32>,
     /// The directory is known to have published so many of the records. Only the tip saves that.
     published: u32,
@@ -211,6 +213,7 @@ impl Ledger {
                 Arc::make_mut(&mut self.hashes).push(History::shorten(&hash));
                 Arc::make_mut(&mut self.months).push(record.reading.month);
                 self.contexts.note_number(&digest, record.number);
+                self.are_withdrawn.push(self.withdrawn.contains(&digest));
                 self.records.push((record, hash));
             }
             _ => return false,
@@ -259,6 +262,7 @@ impl Ledger {
         self.agreements.truncate(count);
         self.checked.truncate(count);
         self.contexts.truncate(count, &dropped);
+        self.are_withdrawn.truncate(count as usize);
         Arc::make_mut(&mut self.hashes).truncate(count as usize);
         Arc::make_mut(&mut self.months).truncate(count as usize);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
@@ -293,21 +297,26 @@ impl Ledger {
     /// Takes over a list that has all of this one's, and returns the numbers that are new.
     /// Any other list is older, or from a directory that has yet to be repaired.
     pub fn set_retired(&mut self, retired: &[u32]) -> Vec<u32> {
-        if *retired == *self.retired {
+        if self.retired.starts_with(retired) {
             return Vec::new();
         }
-        let all = BTreeSet::from_iter(retired.iter().copied());
-        let is_sound = all.len() == retired.len() && all.iter().all(|&n| self.record(n).is_some());
-        if !is_sound || !all.is_superset(&self.retired_set) {
+        let later = retired.strip_prefix(&self.retired[..]);
+        let unknown = later.unwrap_or(retired).iter().copied().filter(|&it| !self.is_retired(it));
+        let new = BTreeSet::from_iter(unknown);
+        if retired.len() != self.retired.len() + new.len()
+            || new.iter().any(|&number| self.record(number).is_none())
+            || !absent_from(retired, &self.retired).is_empty()
+        {
             return Vec::new();
         }
-        match retired.strip_prefix(&self.retired[..]) {
+        match later {
             Some(later) => self.unsaved.extend(later.iter().copied().map(Fact::Retired)),
             None => self.needs_rewrite = true,
         }
-        let new = all.difference(&self.retired_set).copied().collect();
-        (self.retired, self.retired_set) = (retired.into(), all);
-        new
+        self.retired = retired.into();
+        self.retired_set.extend(&new);
+        debug_assert!(self.retired_set.len() == retired.len());
+        new.into_iter().collect()
     }
 
     /// Says whether that was news.
@@ -318,6 +327,7 @@ impl Ledger {
         self.bars.insert(digest);
         if let Some(number) = self.number_of(&digest) {
             self.records[number as usize - 1].0.name = SealedName::default();
+            self.are_withdrawn[number as usize - 1] = true;
         }
         self.unsaved.push(Fact::Withdrawn(digest));
         self.unsaved_bars.insert(digest);
@@ -497,6 +507,17 @@ impl Ledger {
         self.withdrawn.contains(digest)
     }
 
+    /// Whether the ledger has this record, and its file is withdrawn.
+    pub fn is_withdrawn_number(&self, number: u32) -> bool {
+        let place = (number as usize).wrapping_sub(1);
+        let is_withdrawn = self.are_withdrawn.get(place) == Some(&true);
+        debug_assert_eq!(
+            is_withdrawn,
+            self.record(number).is_some_and(|it| self.is_withdrawn(&it.digest))
+        );
+        is_withdrawn
+    }
+
     pub fn has_joined(&self) -> bool {
         self.has_joined
     }
@@ -515,8 +536,13 @@ pub fn absent_from(others: &[u32], numbers: &[u32]) -> Vec<u32> {
     if others.starts_with(numbers) {
         return Vec::new();
     }
+    // Nearly always, one list is the other with a few more at its end.
+    let later = numbers.strip_prefix(others).unwrap_or(numbers);
+    if later.len() <= 32 {
+        return later.iter().copied().filter(|number| !others.contains(number)).collect();
+    }
     let others = BTreeSet::from_iter(others);
-    numbers.iter().copied().filter(|number| !others.contains(number)).collect()
+    later.iter().copied().filter(|number| !others.contains(number)).collect()
 }
 
 #[cfg(test)]
@@ -587,6 +613,28 @@ mod tests {
         assert!(new.marks().policy_changes().map(|it| it.number).eq([1]));
         assert!(bars.iter().all(|bar| new.bars().contains(bar)));
         assert_eq!(new.withdrawn_sum(), old.withdrawn_sum());
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn retirements_are_taken_only_from_a_sound_list_that_has_all_the_earlier(
+            lists in proptest::collection::vec(proptest::collection::vec(0..6_u32, 0..5), 1..30),
+        ) {
+            let mut ledger = Ledger::default();
+            (1..=4).for_each(|number| assert!(ledger.append(record(number))));
+            for list in lists {
+                let old = ledger.retired().to_vec();
+                let absent = Vec::from_iter(list.iter().copied().filter(|it| !old.contains(it)));
+                assert_eq!(absent_from(&old, &list), absent);
+                let all = BTreeSet::from_iter(list.iter().copied());
+                let is_taken = all.len() == list.len()
+                    && all.iter().all(|it| (1..=4).contains(it))
+                    && old.iter().all(|it| all.contains(it));
+                let new = all.into_iter().filter(|it| is_taken && !old.contains(it));
+                assert_eq!(ledger.set_retired(&list), Vec::from_iter(new));
+                assert_eq!(ledger.retired()[..], if is_taken { list } else { old });
+            }
+        }
     }
 
     #[test]

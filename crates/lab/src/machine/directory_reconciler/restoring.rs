@@ -136,9 +136,10 @@ impl DirectoryReconciler {
             inventory.chains().with_retired(&page.retired).publication(self.to_publish);
         lost.withdrawn.extend(replaced);
         // A peer may have told of these since the restoration was built.
-        let known = BTreeSet::from_iter(lost.withdrawn.iter().chain(&page.withdrawn).copied());
+        let known = BTreeSet::from_iter(lost.withdrawn.iter().copied());
+        let is_known = |it: &u32| known.contains(it) || page.withdrawn.binary_search(it).is_ok();
         let gone = inventory.chains().gone_for(page.published + 1..=self.to_publish);
-        lost.withdrawn.extend(gone.filter(|it| !known.contains(it)));
+        lost.withdrawn.extend(gone.filter(|it| !is_known(it)));
         if ledger.has_left() {
             // A peer has just said so. Gateways would cover a lab that was confirmed now.
             self.stage = Stage::Idle;
