@@ -67,6 +67,7 @@ mod saver;
 mod services;
 mod set_aside;
 mod silent_peer;
+mod standing_withdrawals;
 mod status;
 mod submission;
 mod sync_message;

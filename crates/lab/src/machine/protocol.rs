@@ -298,7 +298,7 @@ pub struct Tip {
     pub published: History,
     pub withdrawn: Vec<u32>,
     /// The withdrawals of whole runs that no replacement has overridden.
-    #[serde(default)]
+    #[serde(default, with = "super::marks::as_digits")]
     pub standing: Vec<RunWithdrawal>,
     /// The latest that this node has confirmed of each deposit.
     pub corrections: Vec<(Digest, ContextVersion)>,

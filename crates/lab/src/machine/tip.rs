@@ -13,9 +13,10 @@ use library::Digest;
 use spectra::History;
 
 use super::ledger::Ledger;
-use super::marks::{Mark, RunWithdrawal};
+use super::marks::Mark;
 use super::protocol::{Action, Tip};
 use super::rounds::{Rounds, Ticket};
+use super::standing_withdrawals::StandingWithdrawals;
 use super::turn::Turn;
 
 /// A disk that hangs for good would leave a mark for each deposit.
@@ -45,6 +46,7 @@ pub struct TipKeeper {
     corrections: BTreeMap<Digest, ContextVersion>,
     /// The ledger's published deposits, retirements and count of bars at the latest look.
     seen: Option<(History, Arc<[u32]>, usize)>,
+    standing: StandingWithdrawals,
     writes: Rounds,
     is_writing: bool,
     has_failed: bool,
@@ -53,8 +55,8 @@ pub struct TipKeeper {
 impl TipKeeper {
     pub fn new(found: Option<Tip>) -> TipKeeper {
         let corrections = found.iter().flat_map(|it| &it.corrections).copied().collect();
-        let (seen, writes, is_writing, has_failed) = Default::default();
-        TipKeeper { written: found, corrections, seen, writes, is_writing, has_failed }
+        let (seen, standing, writes, is_writing, has_failed) = Default::default();
+        TipKeeper { written: found, corrections, seen, standing, writes, is_writing, has_failed }
     }
 
     pub fn note_correction(&mut self, digest: Digest, version: ContextVersion) {
@@ -88,15 +90,12 @@ impl TipKeeper {
         }
         self.seen = Some((published, ledger.retired().clone(), ledger.bar_count()));
         self.corrections.retain(|digest, _| !ledger.is_withdrawn(digest));
-        let is_withdrawn = |number: &u32| {
-            *number <= published.deposits
-                && ledger.record(*number).is_some_and(|it| ledger.is_withdrawn(&it.digest))
-        };
+        let is_withdrawn = |&it: &u32| it <= published.deposits && ledger.is_withdrawn_number(it);
         let withdrawn = Vec::from_iter(ledger.retired().iter().copied().filter(is_withdrawn));
         let tip = Tip {
             published,
             withdrawn,
-            standing: RunWithdrawal::standing(ledger).collect(),
+            standing: self.standing.of(ledger).to_vec(),
             corrections: self.corrections.iter().map(|(digest, it)| (*digest, *it)).collect(),
         };
         self.writes.begin();

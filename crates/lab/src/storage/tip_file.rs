@@ -59,7 +59,9 @@ mod tests {
         let of = |lab, mesh| TipFile::of(LabId(lab), mesh, &folder.path().join("policy.toml"));
         let corrections =
             vec![([1; 32], directory::ContextVersion { counter: u64::MAX, author: 7 })];
-        let tip = Tip { withdrawn: vec![3], corrections, ..Tip::default() };
+        let mut tip = Tip { withdrawn: vec![3], corrections, ..Tip::default() };
+        tip.standing.resize(2, Default::default());
+        (tip.standing[0].link, tip.standing[1].tag) = ([200; 16], [1, 2, 3, 4]);
         of(1, "mesh").write(&tip).unwrap();
         assert_eq!(of(1, "mesh\r\n").read(), Some(tip));
         assert_eq!([of(2, "mesh").read(), of(1, "other").read()], [None, None]);

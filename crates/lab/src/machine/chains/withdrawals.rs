@@ -15,11 +15,11 @@ use crate::machine::ledger::Ledger;
 use crate::machine::marks::{Mark, RunWithdrawal, start_of};
 
 impl RunWithdrawal {
-    fn overriding(self) -> Mark {
+    pub fn overriding(self) -> Mark {
         Mark::Overridden(start_of(blake3::hash(&[&self.link[..], &self.tag].concat()).as_bytes()))
     }
 
-    fn stands(&self, ledger: &Ledger) -> bool {
+    pub fn stands(&self, ledger: &Ledger) -> bool {
         let marks = ledger.marks();
         marks.has_exactly(Mark::Ended(self.link)) && !marks.has_exactly(self.overriding())
     }

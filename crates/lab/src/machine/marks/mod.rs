@@ -3,6 +3,7 @@
 //! The lab's nodes pass marks on together with withdrawals, and the directory
 //! [keeps them too](super::bar_mirror). Both get them [packed](packing).
 
+pub mod as_digits;
 pub mod earlier;
 mod packing;
 
@@ -10,7 +11,6 @@ use std::collections::BTreeSet;
 
 use directory::{ContextVersion, Era, replacement_link};
 use library::Digest;
-use serde::{Deserialize, Serialize};
 use spectra::ShortDigest;
 
 /// The start of a hash, such as a file's [name](name_of).
@@ -42,8 +42,8 @@ pub struct PolicyChange {
     pub number: u64,
 }
 
-/// Tips hold this type.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Tips hold these [as digits](as_digits).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunWithdrawal {
     /// The link of the revivals that it has called off.
     pub link: ShortDigest,
