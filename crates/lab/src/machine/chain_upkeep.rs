@@ -13,7 +13,7 @@ use spectra::{ShortDigest, shorten};
 use super::chains::{is_link_to, link_of};
 use super::contexts::VersionedContext;
 use super::inventory::Inventory;
-use super::ledger::{Ledger, absent_from};
+use super::ledger::absent_from;
 use super::links::{close_run, end, links_to_end};
 use super::marks::{Mark, name_of, run_link};
 use super::requests::confirmation::Securing;
@@ -44,7 +44,7 @@ impl ChainUpkeep {
         if !services.reconciler.has_read() || services.inventory.ledger().has_left() {
             return;
         }
-        note_erased_contexts(services.inventory.ledger_mut());
+        services.inventory.ledger_mut().note_erased_contexts();
         let chains = services.inventory.chains();
         for number in Vec::from_iter(chains.unfinished(u32::MAX).map(|it| it.number)) {
             stop_or_inherit(number, &mut services.inventory);
@@ -158,21 +158,6 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
         let ledger = inventory.ledger_mut();
         inherited.iter().for_each(|it| ledger.take_context(it));
         erased.into_iter().for_each(|version| ledger.contexts_mut().expect(digest, version));
-    }
-}
-
-/// Until a withdrawal has ended its links, a replacement may come back from a lost history. If the
-/// context is erased by then, this tells whether that has missed a correction.
-fn note_erased_contexts(ledger: &mut Ledger) {
-    let is_open = |it: &&VersionedContext| {
-        let (marks, link) = (ledger.marks(), run_link(&it.digest));
-        marks.has_exactly(Mark::Closed(link)) && !marks.has_exactly(Mark::Ended(link))
-    };
-    let erased = ledger.contexts().of_withdrawn().filter(is_open);
-    let copies = erased.filter(|_| ledger.is_typed());
-    for mark in Vec::from_iter(copies.map(|it| Mark::LostContext(name_of(&it.digest), it.version)))
-    {
-        ledger.mark(mark);
     }
 }
 

@@ -64,7 +64,6 @@ impl Eraser {
         }
         let ledger = inventory.ledger();
         let is_due = |digest: &&Digest| {
-            assert!(ledger.is_withdrawn(digest), "only what the lab has withdrawn is erased");
             ledger.has_left() || ledger.number_of(digest).is_none_or(|one| expired.contains(&one))
         };
         let due = inventory.unerased(self.store).iter().filter(is_due);
@@ -73,6 +72,8 @@ impl Eraser {
         if self.erasing.is_empty() {
             return;
         }
+        let is_withdrawn = self.erasing.iter().all(|digest| ledger.is_withdrawn(digest));
+        assert!(is_withdrawn, "only what the lab has withdrawn is erased");
         let is_erased = |digest: &Digest| self.erasing.binary_search(digest).is_ok();
         inventory.unerased_mut(self.store).retain(|digest| !is_erased(digest));
         if self.store == LogOrIndex::Index {

@@ -415,6 +415,16 @@ impl Ledger {
         }
     }
 
+    /// Until a withdrawal has ended its links, a replacement may come back from a lost history. If the
+    /// context is erased by then, this tells whether that has missed a correction.
+    pub fn note_erased_contexts(&mut self) {
+        for (digest, version) in self.contexts.of_closing(&self.marks) {
+            if self.is_typed {
+                self.mark(Mark::LostContext(name_of(&digest), version));
+            }
+        }
+    }
+
     pub fn join(&mut self) {
         self.unsaved.extend((!self.has_joined).then_some(Fact::Joined));
         self.has_joined = true;

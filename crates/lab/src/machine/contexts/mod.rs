@@ -22,9 +22,11 @@ use context::{ContextTable, DepositContext};
 use directory::ContextVersion;
 use library::Digest;
 use serde::{Deserialize, Serialize};
+use spectra::ShortDigest;
 
 use self::exchange::ChangeList;
 use self::versions::{EPOCH, copied};
+use super::marks::{Mark, Marks, run_link};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VersionedContext {
@@ -49,8 +51,10 @@ pub struct Contexts {
     outranked: BTreeMap<Digest, VersionedContext>,
     /// The versions that the directory is known to have, and this node has not.
     lacking: BTreeMap<Digest, ContextVersion>,
-    /// These are in no file any more, and stay in memory while batches may count their deposits.
+    /// These are soon in no file, and stay in memory while batches may count their deposits.
     withdrawn: BTreeSet<Digest>,
+    /// Those of them whose [runs' links](run_link) are not known to be ended, with these links.
+    unended: BTreeMap<Digest, ShortDigest>,
     /// Those of the held whose files have not been given a number.
     unnumbered: BTreeSet<Digest>,
     /// The versions of those that had neither a record nor a file here. A peer may still have them.
@@ -87,9 +91,11 @@ impl Contexts {
             .filter(|it| !self.withdrawn.contains(&it.digest))
     }
 
-    /// The [last copied](Self::last_copied) of each of those.
-    pub fn of_withdrawn(&self) -> impl Iterator<Item = &VersionedContext> {
-        self.withdrawn.iter().filter_map(|it| self.last_copied(it))
+    /// The [last copied](Self::last_copied) of each of those whose run is closed, and not yet ended.
+    pub(super) fn of_closing(&mut self, marks: &Marks) -> Vec<(Digest, ContextVersion)> {
+        self.unended.retain(|_, link| !marks.has_exactly(Mark::Ended(*link)));
+        let closed = self.unended.iter().filter(|it| marks.has_exactly(Mark::Closed(*it.1)));
+        closed.filter_map(|(it, _)| Some((*it, self.last_copied(it)?.version))).collect()
     }
 
     pub fn lacking(&self) -> &BTreeMap<Digest, ContextVersion> {
@@ -197,7 +203,9 @@ impl Contexts {
 
     /// Says whether the deposit has a context.
     pub(super) fn withdraw(&mut self, digest: Digest) -> bool {
-        self.get(&digest).is_some() && self.withdrawn.insert(digest)
+        let is_new = self.get(&digest).is_some() && self.withdrawn.insert(digest);
+        self.unended.extend(is_new.then(|| (digest, run_link(&digest))));
+        is_new
     }
 
     /// Lets go of what no search can ask for: no batch counts the `expired` deposits any more. Returns
@@ -211,6 +219,7 @@ impl Contexts {
         self.lacking.retain(|digest, _| !is_gone(digest));
         let gone = Vec::from_iter(self.withdrawn.extract_if(.., is_gone));
         for &digest in &gone {
+            self.unended.remove(&digest);
             self.held.remove(&digest);
             self.outranked.remove(&digest);
             self.unnumbered.remove(&digest);
