@@ -40,9 +40,11 @@ pub fn to_compare(sender: Sender, inventory: &Inventory) -> ToCompare {
     // The log holds all others. Looking each record up would take most of a small deposit's time.
     let doubtful = inventory.unsearchable().map(|it| it.0).chain(ledger.retired().iter().copied());
     let is_absent = |it: &u32| ledger.record(*it).is_some_and(|it| !inventory.holds(&it.digest));
-    let gone = withdrawn.iter().filter_map(|it| ledger.number_of(it));
-    let mut left_out = vec![false; ledger.count() as usize + 1];
-    doubtful.filter(is_absent).chain(gone).for_each(|number| left_out[number as usize] = true);
+    let mut left_out =
+        Vec::from_iter((0..=ledger.count()).map(|it| ledger.is_withdrawn_number(it)));
+    for number in doubtful {
+        left_out[number as usize] = left_out[number as usize] || is_absent(&number);
+    }
     let mut held = Vec::with_capacity(left_out.len());
     let records = ledger.records_after(0).zip(&left_out[1..]).filter(|(_, is_out)| !**is_out);
     held.extend(records.map(|(it, _)| (it.digest, it.reading.provenance.entries)));
@@ -137,8 +139,9 @@ impl Judge<'_> {
         let mut same = Vec::from_iter(alike.filter(|it| self.counts(it)));
 
         let lost = self.inventory.lost().iter().chain(ledger.retired().iter());
+        let lost = lost.filter(|&&number| !ledger.is_withdrawn_number(number));
         let lost = lost.filter_map(|&number| Some(ledger.record(number)?.digest));
-        let lost = lost.filter(|it| !self.inventory.holds(it) && !ledger.is_withdrawn(it));
+        let lost = lost.filter(|it| !self.inventory.holds(it));
         let gone = BTreeSet::from_iter(lost.chain(without_hashes.iter().copied()));
         let mut possible = Vec::new();
         for suspect in gone.into_iter().map(|digest| self.suspect(digest, None)) {
