@@ -5,33 +5,23 @@
 //! lists of records are the same history only if their running hashes agree, and
 //! [their readings](super::checked_readings) too.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod saving;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use directory::{Era, RecordedDeposit, SealedName, VOLUME, extend_running_hash};
 use library::Digest;
 use spectra::{History, HistoryHash, Month};
 
+pub use self::saving::Fact;
 use super::agreements::{Agreement, Agreements};
 use super::bars::Bars;
 use super::checked_readings::CheckedReadings;
 use super::contexts::{Contexts, VersionedContext};
 use super::marks::{Mark, Marks, earlier, name_of, start_of};
-
-/// One line of the ledger file.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Fact {
-    /// The ledger has been checked against the directory. A file with a damaged line does not say so.
-    Joined,
-    Recorded(RecordedDeposit),
-    Agreed(Agreement),
-    Retired(u32),
-    /// Below level 17 it may be a packed mark.
-    Withdrawn(Digest),
-    Marked(Mark),
-    Left,
-    Context(VersionedContext),
-}
 
 #[derive(Default)]
 pub struct Ledger {
@@ -78,125 +68,6 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// A file that is not `is_whole` has lost lines. What depends on a lost line is dropped too.
-    pub fn from_facts(facts: Vec<Fact>, is_whole: bool) -> Ledger {
-        let (mut ledger, mut records, mut retired) = (Ledger::default(), BTreeMap::new(), vec![]);
-        let withdrawn = BTreeSet::from_iter(facts.iter().filter_map(|fact| match fact {
-            Fact::Withdrawn(digest) => Some(*digest),
-            _ => None,
-        }));
-        for fact in facts {
-            match fact {
-                Fact::Joined => ledger.join(),
-                Fact::Recorded(record) => drop(records.insert(record.number, record)),
-                Fact::Agreed(it) => drop(ledger.agreements.note(it.era, &it.earlier, it.through)),
-                Fact::Retired(number) => retired.push(number),
-                Fact::Withdrawn(bar) => {
-                    ledger.has_packed |= Mark::unpack(&bar).is_some();
-                    ledger.take_bar(bar);
-                }
-                Fact::Marked(mark) => drop(ledger.insert(mark)),
-                Fact::Left => drop(ledger.leave()),
-                Fact::Context(it) if withdrawn.contains(&it.digest) => {
-                    ledger.unerased_contexts.insert(it.digest);
-                }
-                Fact::Context(context) => ledger.take_context(&context),
-            }
-        }
-        let (listed, mut seen) = (records.len() + retired.len(), BTreeSet::new());
-        records.into_values().for_each(|record| _ = ledger.append(record));
-        retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
-        ledger.set_retired(&retired);
-        ledger.unsaved.clear();
-        ledger.note_saved();
-        let lacks_agreed = ledger.agreements().iter().any(|it| it.through > ledger.count());
-        ledger.agreements.truncate(ledger.count());
-        ledger.checked = CheckedReadings::at_start(ledger.agreements());
-        ledger.needs_rewrite =
-            !is_whole || lacks_agreed || ledger.records.len() + retired.len() < listed;
-        ledger
-    }
-
-    pub fn has_unsaved(&self) -> bool {
-        self.needs_rewrite || !self.unsaved.is_empty()
-    }
-
-    pub fn has_withdrawn_context(&self) -> bool {
-        !self.unerased_contexts.is_empty()
-    }
-
-    /// Has the next write replace the file.
-    pub fn rewrite(&mut self) {
-        self.needs_rewrite = true;
-    }
-
-    pub fn set_forms(&mut self, is_typed: bool, has_earlier_readers: bool) {
-        (self.is_typed, self.has_earlier_readers) = (is_typed, has_earlier_readers);
-        self.needs_rewrite |= is_typed && std::mem::take(&mut self.has_packed);
-    }
-
-    /// Whether the mesh has level 17.
-    pub fn is_typed(&self) -> bool {
-        self.is_typed
-    }
-
-    /// The facts that the file lacks, and whether they replace it.
-    pub fn take_unsaved(&mut self) -> (Vec<Fact>, bool) {
-        let (mut facts, replaces) = self.take_typed();
-        for fact in facts.iter_mut().filter(|_| !self.is_typed) {
-            if let Fact::Marked(mark) = fact {
-                (*fact, self.has_packed) = (Fact::Withdrawn(mark.packed()), true);
-            }
-        }
-        (facts, replaces)
-    }
-
-    fn take_typed(&mut self) -> (Vec<Fact>, bool) {
-        let mut unsaved = std::mem::take(&mut self.unsaved);
-        // A power cut may keep only the start, and must leave no record without its context. Nor may it
-        // leave a withdrawal without the version of the context that it erases.
-        unsaved.sort_by_key(|fact| match fact {
-            Fact::Context(_) => 0,
-            Fact::Marked(Mark::LostContext(..)) => 1,
-            _ => 2,
-        });
-        if !std::mem::take(&mut self.needs_rewrite) {
-            return (unsaved, false);
-        }
-        self.unerased_contexts.clear();
-        let all = (self.has_joined.then_some(Fact::Joined).into_iter())
-            .chain(self.records_after(0).cloned().map(Fact::Recorded))
-            .chain(self.agreements().iter().cloned().map(Fact::Agreed))
-            .chain(self.retired.iter().copied().map(Fact::Retired))
-            .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
-            .chain(self.marks.all().map(Fact::Marked))
-            .chain(self.contexts.lasting().cloned().map(Fact::Context))
-            .chain(self.has_left.then_some(Fact::Left));
-        (all.collect(), true)
-    }
-
-    /// The file has all that was [taken](Self::take_unsaved).
-    pub fn note_saved(&mut self) {
-        let later = self.unsaved.iter().filter_map(|fact| match fact {
-            Fact::Withdrawn(digest) => Some(*digest),
-            Fact::Marked(mark) => Some(mark.packed()),
-            _ => None,
-        });
-        self.unsaved_bars = later.collect();
-        let new = self.unsaved.iter().filter(|fact| matches!(fact, Fact::Recorded(_))).count();
-        self.saved = self.saved.max(self.count().saturating_sub(new as u32));
-    }
-
-    /// No later record is known to be on any disk. So in a lab of one node, no answer has counted one.
-    pub fn perhaps_published(&self) -> u32 {
-        self.saved.max(self.published)
-    }
-
-    /// Whether a restart would forget this [bar](Self::bars).
-    pub fn is_unsaved(&self, digest: &Digest) -> bool {
-        self.unsaved_bars.contains(digest)
-    }
-
     /// Takes in the next record or a known one, and says no to any other.
     pub fn append(&mut self, mut record: RecordedDeposit) -> bool {
         if self.is_withdrawn(&record.digest) {
@@ -553,109 +424,4 @@ pub fn absent_from(others: &[u32], numbers: &[u32]) -> Vec<u32> {
     }
     let others = BTreeSet::from_iter(others);
     later.iter().copied().filter(|number| !others.contains(number)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn record(number: u32) -> RecordedDeposit {
-        let (digest, name) = ([number as u8; 32], SealedName::default());
-        RecordedDeposit { number, digest, name, reading: directory::Reading::of(1) }
-    }
-
-    #[test]
-    fn a_number_keeps_its_digest_a_digest_its_number_and_there_is_no_gap() {
-        let mut ledger = Ledger::default();
-        assert!(ledger.append(record(1)) && ledger.append(record(1)));
-        let other_bytes = RecordedDeposit { digest: [9; 32], ..record(1) };
-        let other_number = RecordedDeposit { number: 2, ..record(1) };
-        let mut other_reading = record(1);
-        other_reading.reading.provenance.entries = Some([9; 16]);
-        for refused in [other_bytes, other_reading, other_number, record(0), record(3)] {
-            assert!(!ledger.append(refused));
-        }
-    }
-
-    #[test]
-    fn a_record_keeps_the_earliest_date_that_it_has_come_with() {
-        let dated = |month| {
-            let mut record = record(1);
-            record.reading.month = Month::new(2026, month);
-            record
-        };
-        let mut ledger = Ledger::default();
-        for record in [record(1), dated(12), dated(11), record(1), dated(12)] {
-            assert!(ledger.append(record));
-        }
-        let read = Ledger::from_facts(ledger.take_unsaved().0, true);
-        assert!([ledger, read].iter().all(|it| it.months()[..] == [Month::new(2026, 11)]));
-    }
-
-    #[test]
-    fn a_file_is_read_in_any_order_up_to_its_first_gap() {
-        let records = [2, 1, 4].map(|number| Fact::Recorded(record(number)));
-        let facts = records.into_iter().chain([Fact::Retired(4), Fact::Retired(2)]).collect();
-        let mut ledger = Ledger::from_facts(facts, true);
-        assert_eq!((ledger.count(), &ledger.retired()[..]), (2, &[2][..]));
-        assert!(ledger.take_unsaved().1, "the file must be written again");
-    }
-
-    #[test]
-    fn the_marks_of_release_0_4_are_typed_at_level_17_and_stay_the_same_for_peers() {
-        let of_policy = "000000006c696e6557af58b6f4decf05e07c6eae661ffc740000000000000001";
-        let of_policy = Digest::from(blake3::Hash::from_hex(of_policy).unwrap());
-        let closed = earlier::form_of(Mark::Closed([1; 16])).unwrap();
-        let bars = [of_policy, closed.packed(), [7; 32]];
-        let mut old = Ledger::from_facts(bars.map(Fact::Withdrawn).into(), true);
-        old.set_forms(false, true);
-        old.mark(Mark::Kept([2; 16]));
-        let kept = Fact::Withdrawn(Mark::Kept([2; 16]).packed());
-        assert_eq!(old.take_unsaved(), (vec![kept], false));
-
-        old.set_forms(true, false);
-        let (facts, replaces) = old.take_unsaved();
-        assert!(replaces && facts[1..].iter().all(|it| matches!(it, Fact::Marked(_))));
-        let mut new = Ledger::from_facts(facts, true);
-        new.set_forms(true, false);
-        assert!(!new.has_unsaved() && new.withdrawn().iter().eq(&[[7; 32]]));
-        assert!(new.marks().has(Mark::Closed([1; 16])));
-        assert!(new.marks().policy_changes().map(|it| it.number).eq([1]));
-        assert!(bars.iter().all(|bar| new.bars().contains(bar)));
-        assert_eq!(new.withdrawn_sum(), old.withdrawn_sum());
-    }
-
-    proptest::proptest! {
-        #[test]
-        fn retirements_are_taken_only_from_a_sound_list_that_has_all_the_earlier(
-            lists in proptest::collection::vec(proptest::collection::vec(0..6_u32, 0..5), 1..30),
-        ) {
-            let mut ledger = Ledger::default();
-            (1..=4).for_each(|number| assert!(ledger.append(record(number))));
-            for list in lists {
-                let old = ledger.retired().to_vec();
-                let absent = Vec::from_iter(list.iter().copied().filter(|it| !old.contains(it)));
-                assert_eq!(absent_from(&old, &list), absent);
-                let all = BTreeSet::from_iter(list.iter().copied());
-                let is_taken = all.len() == list.len()
-                    && all.iter().all(|it| (1..=4).contains(it))
-                    && old.iter().all(|it| all.contains(it));
-                let new = all.into_iter().filter(|it| is_taken && !old.contains(it));
-                assert_eq!(ledger.set_retired(&list), Vec::from_iter(new));
-                assert_eq!(ledger.retired()[..], if is_taken { list } else { old });
-            }
-        }
-    }
-
-    #[test]
-    fn a_withdrawal_outlasts_its_number() {
-        let mut ledger = Ledger::default();
-        (1..=3).for_each(|number| assert!(ledger.append(record(number))));
-        ledger.set_retired(&[3, 1]);
-        ledger.withdraw([3; 32]);
-        ledger.truncate(2);
-        let read = Ledger::from_facts(ledger.take_unsaved().0, true);
-        assert!(read.is_withdrawn(&[3; 32]) && read.number_of(&[3; 32]).is_none());
-        assert_eq!(read.retired()[..], [1]);
-    }
 }
