@@ -46,8 +46,9 @@ impl LedgerSaver {
             return;
         }
         if self.writes.is_awaited() || self.retry_at.is_none_or(|time| turn.has_reached(time)) {
+            let had_withdrawn_context = ledger.has_withdrawn_context();
             let (facts, replaces) = ledger.take_unsaved();
-            if replaces {
+            if replaces && had_withdrawn_context {
                 self.erase_at = Some(turn.after(BETWEEN_ERASURES));
             }
             self.is_writing = true;
