@@ -193,8 +193,13 @@ class Stage(Control):
         self.start(*self.replicas)
         has_keepers = all(map(self.mesh.is_alive, self.aggregators))
         is_back = self.within(30, lambda: not self.mesh.command("admin", "groups").returncode if has_keepers
-                              else all(self.health(name) == 200 for name in self.replicas))
+                              else all(map(self.lacks_only_keepers, self.replicas)))
         self.expect("D1", "the directory is back", is_back, True)
+
+    def lacks_only_keepers(self, replica):
+        """It says so only while it is leading or following."""
+        reply = self.get(self.mesh.nodes[replica]["status_url"], "/healthz")
+        return reply["status"] == 200 or "half of the gateways and aggregators to hand over" in str(reply.get("body"))
 
     def allow_renumbering(self):
         """The lab is about to go back together with the directory. Its curator accepts each loss as soon as it is known."""
