@@ -81,8 +81,9 @@ SEEDS=50000000..50100000 THREADS=3 KEEP_GOING=1 cargo test -p spectramesh-lab --
 | 5e46a4e6 | The four that were missed, and six for the new fixes | All caught |
 | e8c0a13a | The one for W494, planted by hand | Caught |
 | 5097b25a | The six that need the command or the lab's search jobs | All caught, each by its own evidence |
+| d00791ec | A replacement that inherits only once, planted by hand since its line had changed | Caught, but only at seed 19,528, which passes without it |
 
-Those six are a stale view, a gateway that believes a restored directory, a withdrawal that stays in the index, coverage after running out of time, and the two of hostile labs. They took 20 minutes on shared cores, of which the first build took half. The plant of a replacement that inherits only once was caught, and has not run since its line changed.
+Those six are a stale view, a gateway that believes a restored directory, a withdrawal that stays in the index, coverage after running out of time, and the two of hostile labs. They took 20 minutes on shared cores, of which the first build took half.
 
 | Missed | What catches it now |
 |---|---|
