@@ -12,7 +12,7 @@ The rule is that a context belongs to its file, and not to its number. That was 
 
 ## What stays
 
-Once the curator accepts the loss of a deposit, each node that lacks its file erases its context. If the file is then sent to such a node without one, it has none, and its receipt says so. A refused upload leaves no context, so its file has none if it is adopted.
+Once the curator accepts the loss of a deposit, each node that lacks its file erases its context. If the file is then sent to such a node without one, it has none, and its receipt says so. A correction that the tip names is marked as lost when it is erased, since an old disk may bring the deposit back with its first context (seed 62,019,517). A refused upload leaves no context, so its file has none if it is adopted.
 Other contexts without a record or a file also stay until the loss has ended.
 
 ## Tests

@@ -15,6 +15,7 @@ use super::contexts::VersionedContext;
 use super::inventory::Inventory;
 use super::ledger::absent_from;
 use super::links::{close_run, end, links_to_end};
+use super::lost_contexts;
 use super::marks::{Mark, name_of, run_link};
 use super::requests::confirmation::Securing;
 use super::services::Services;
@@ -113,7 +114,7 @@ impl ChainUpkeep {
     /// peer of 0.4.0 saves it before both.
     fn sweep_contexts(&mut self, services: &mut Services, turn: &mut Turn) {
         let may_have_loss = services.has_open_loss() || !services.loss_reporter.has_reported();
-        let Services { inventory, peers, .. } = services;
+        let Services { inventory, peers, tip, .. } = services;
         let unnumbered = inventory.ledger().contexts().unnumbered();
         if unnumbered.is_empty() || may_have_loss || peers.has_one_of_earlier_release() {
             return self.sweep_at = None;
@@ -124,6 +125,7 @@ impl ChainUpkeep {
                 Vec::from_iter(unnumbered.iter().copied().filter(|it| !inventory.holds(it)))
             {
                 inventory.ledger_mut().discard_context(&digest);
+                lost_contexts::require(tip.correction_of(digest), inventory.ledger_mut());
             }
         }
     }

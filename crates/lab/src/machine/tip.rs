@@ -59,6 +59,10 @@ impl TipKeeper {
         TipKeeper { written: found, corrections, seen, standing, writes, is_writing, has_failed }
     }
 
+    pub fn correction_of(&self, digest: Digest) -> Option<(Digest, ContextVersion)> {
+        self.corrections.get(&digest).map(|version| (digest, *version))
+    }
+
     pub fn note_correction(&mut self, digest: Digest, version: ContextVersion) {
         self.corrections.insert(digest, version);
         self.seen = None;

@@ -70,12 +70,14 @@ fn a_lost_deposit_that_is_sent_again_without_a_context_keeps_its_own() {
 }
 
 #[test]
-fn a_context_is_erased_once_the_loss_of_its_file_is_accepted() {
+fn a_correction_is_erased_once_the_loss_of_its_file_is_accepted_and_missed_if_that_comes_back() {
     for mut world in worlds() {
         world.lose_corrected_deposit(|_| ());
         world.accept_losses(0);
         world.run_for(ms(30_000));
         assert!(world.nodes.iter().all(|it| it.disk.context_of(&digest(1)).is_none()));
+        world.adopt_first_file();
+        assert_eq!(world.listed_context(), None);
     }
 }
 
