@@ -191,7 +191,7 @@ class Stage(Control):
     def restore(self, backup):
         self.put_back(backup, *self.replicas)
         self.start(*self.replicas)
-        has_keepers = all(map(self.mesh.is_alive, self.aggregators))
+        has_keepers = all(map(self.mesh.is_alive, self.aggregators)) and not {*self.gateways, *self.aggregators} <= {*self.blinded}
         is_back = self.within(30, lambda: not self.mesh.command("admin", "groups").returncode if has_keepers
                               else all(map(self.lacks_only_keepers, self.replicas)))
         self.expect("D1", "the directory is back", is_back, True)
