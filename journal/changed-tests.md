@@ -907,4 +907,4 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The simulation's contexts after an accepted loss | Seed 51,137,349 of the plan of W570. The curator accepted the loss of a deposit whose file no node had, so its context was erased, as the guide says. The file was then sent without one. "No context" is now possible again from such an erasure on, if no loss is open then. That holds also if a full disk keeps the node from saving it (seed 61,010,482; added after the second reading) | Weaker for those files alone, and no stale context passes. The seed of W570 still fails without its fix. Accepted by a second reader: it needs a lost disk, a lost receipt and no open loss |
 | The simulation's files that a withdrawal may leave | A file counts as having been on a disk at the withdrawal only if it had the same link then | **A little weaker,** and accepted by a second reader. Another reading under that digest is another file, and the excuse still needs a lost promise |
 | The simulation's check of a run with a receipt | In seed 52,025,129 of the plan with abandoned histories, the operator kept a history without the run, which had been withdrawn. Its records rightly got no new numbers. A run may now lack any record if a settlement has taken its receipt's number and a curator has withdrawn it, as was so for single files | Awaits a second reader |
-| The audit of removals, after a restore while the aggregators are stopped | It wanted 200 from each replica's `/healthz`, which is now 503 until keepers have reached it. Fourteen cases failed by that alone. It also takes the reason that names the keepers, which only a leader or a follower gives | Awaits a second reader |
+| The audit of removals, after a restore while the aggregators are stopped | It wanted 200 from each replica's `/healthz`, which is now 503 until keepers have reached it. Fourteen cases failed by that alone. It also takes the reason that names the keepers, which only a leader or a follower gives. A fifteenth case wanted an open directory while all keepers are cut off, and failed on 0.4.0 too. It has the same rule now | Awaits a second reader |
