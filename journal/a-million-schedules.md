@@ -49,9 +49,9 @@ A build with `--release`, `target-cpu=native`, assertions and overflow checks ta
 | Seed at e8c0a13a | Plan | What it is |
 |---|---|---|
 | 43,077,691 | `begin_alike` | **A withdrawn run came back in silence** ([W495](bugs/W495-abandoned-disks-revive-a-run-in-silence.md), open) |
-| 43,074,429 | `no_confirmed_context` | A lab stayed out of the answers ([W496](bugs/W496-lab-stays-behind-a-lost-file.md), open) |
-| 43,018,114 | `labs_keep` | A node did not hear of a record (W497, open) |
-| 43,632,058 | `no_confirmed_context` | A spare copy of a context stayed unreadable ([W498](bugs/W498-context-is-not-sealed-again.md), open) |
+| 43,074,429 | `no_confirmed_context` | A lab stayed out of the answers ([W496](bugs/W496-lab-stays-behind-a-lost-file.md), since fixed) |
+| 43,018,114 | `labs_keep` | A node did not hear of a record (W497, since fixed) |
+| 43,632,058 | `no_confirmed_context` | A spare copy of a context stayed unreadable ([W498](bugs/W498-context-is-not-sealed-again.md), since fixed) |
 | 43,101,593 | `begin_alike` | A set-aside file outlasted its run's withdrawal, since a restore had lost the record that it was to replace. That is [an inherent limit](../docs/reference/inherent-limits.md#restores), which the checker lets pass only after a lost disk |
 | 43,034,323 | `no_run_loses` | The nodes rightly lacked a lost correction. The simulated operator took a half-done one with the same counter for a copy, and did not give it again |
 | 43,399,628 | `by_notices` | The only upload of a file that got a receipt gave no context, and the receipt said so. The checker expects one of the earlier uploads' |

@@ -19,3 +19,15 @@ Other contexts without a record or a file also stay until the loss has ended.
 
 The scenes of `simulation/lost_contexts.rs`, and a plan that loses records and files on all of a lab's disks (`bare_contexts.rs`). Without the fixes, 35 of its 3,000 usual seeds fail.
 Every plan with contexts now also requires that a node has each correction which its tip names, or says that it is lost.
+
+## The schedules that followed
+
+221,000 new ones from seed 60,000,000 ran on the code of these fixes as they came, and none on the last. 124,000 of them had denser faults than the usual plans: restores, old disks, damaged files and new keys in pairs, just after a deposit. Those plans are not kept.
+
+| Seed | Plan | What it is |
+|---|---|---|
+| 60,112,056 | Dense, with corrections | A run had no reading. It is a case of W552 |
+| 60,104,652 | Dense, with this plan | Two nodes with damaged ledgers gave their receipts' numbers up to one abandoned disk. The lab reported the loss. **Not mended** |
+| 61,010,482 | This plan | The model missed an erasure on a full disk |
+| 62,019,517 | This plan | A swept correction was undone in silence. Fixed, as above |
+| 62,024,568 | This plan | A run has no reading. A lone node's ledger lost a replacement's record and the mark of it, while its tip, its files and the directory went back. We take that for [K56](K56-loss-that-no-gateway-saw.md). The checker does not excuse it, so **this seed still fails** |
