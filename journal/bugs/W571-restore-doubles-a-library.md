@@ -15,8 +15,7 @@ The exception holds only in a lab that has had a loss. In any other, the file ha
 
 ## What stays
 
-After an accepted loss, a library still gets its number beside a live copy, as [the guide](../../docs/guide/deposits.md#files-that-are-set-aside) says. Its file does not say whether a plain upload sent it, so the node must choose between doubling the scans of a command's file and holding back a plain upload that had a receipt.
-Two probes require the first choice: F446's, and `a_library_beside_a_live_deposit` of W340's. Deleting `may_double` in `rivals.rs` would make the other.
+[W572](W572-library-is-adopted-beside-its-copy.md) is the case that the exception still covers.
 
 ## Tests
 
