@@ -162,6 +162,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [review.md](review.md) | What an independent review found |
 | [promise-check.md](promise-check.md) | Every promise, checked against what clients got while nodes failed |
 | [promise-checks-limit.md](promise-checks-limit.md) | Why that check failed with no fault, and what still fails |
+| [work-for-each-change.md](work-for-each-change.md) | What a deposit or a withdrawal costs a lab with a long history |
 | [replacements-in-the-promise-check.md](replacements-in-the-promise-check.md) | How it came to replace deposits under faults, and what that found |
 | [safety-net.md](safety-net.md) | Which probes and checks CI runs, how they share the cores, and what they caught |
 | [ci-layout.md](ci-layout.md) | Where CI's time went, the one scheduler that now runs it, and the floor |

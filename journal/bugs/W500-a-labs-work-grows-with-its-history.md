@@ -19,12 +19,9 @@ A profile of 141b03b0, after about 1,500 deposits at each lab, gave these shares
 
 ## What is mended
 
-The digits come from a table, packed marks are kept, and so is the set of retired deposits. These are the milliseconds of CPU for a change, at a lab of two nodes after 1,500 deposits, by turns on five busy cores. The three were not timed apart.
-
-| Before | After |
-|---|---|
-| 42, 48, 48 | 28, 32, 31 |
+First, the digits came from a table, and packed marks and the set of retired deposits were kept. After 1,500 deposits, that took a change from 42, 48 and 48 ms to 28, 32 and 31. It did not save the check.
+[A second round](../work-for-each-change.md) took a change after 5,000 deposits from about 90 ms to 40. Part 1 of the check then [passed](../closing-checks-0.5.md#the-first-runs-at-the-checks-own-size), with a limit that fell only from 1,730 to 1,504.
 
 ## What is left
 
-The cost is still linear. The ledger's contexts need a file of their own, and peers should exchange only the marks that differ.
+A change at a new lab costs 16 ms, so the cost still grows, about a third as fast. [That page](../work-for-each-change.md#what-still-grows) lists what is still linear.
