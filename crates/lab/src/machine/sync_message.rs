@@ -58,7 +58,7 @@ pub struct SyncMessage {
     /// They begin with those that the receiver has, and must compare.
     pub records: Vec<RecordedDeposit>,
     pub agreements: Vec<Agreement>,
-    /// All [bars](super::bars), or nothing if the receiver seems to have the same. A link leaves out
+    /// All bars, or nothing if the receiver seems to have the same. A link leaves out
     /// those that it has brought the receiver before.
     pub withdrawn: Option<GrowingList<Digest>>,
     /// All of them, or nothing if the receiver seems to have the same.

@@ -42,7 +42,7 @@ pub struct PolicyChange {
     pub number: u64,
 }
 
-/// Tips hold these [as digits](as_digits).
+/// Tips hold these as digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunWithdrawal {
     /// The link of the revivals that it has called off.
@@ -69,7 +69,7 @@ pub enum Mark {
     /// The run of the deposit that it names was withdrawn or retired, if its link is ended.
     Withdrawal(RunWithdrawal),
     /// A curator has sent a replacement to a node that knew of the withdrawal with this hash, or has
-    /// given [the answer](super::rivals) that has it.
+    /// given the answer that has it.
     Overridden(DigestStart),
     /// The curators have been asked about this file, which such a withdrawal had not known.
     Questioned(DigestStart),
