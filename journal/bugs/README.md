@@ -9,6 +9,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | Id | What happened |
 |---|---|
 | W572 | [After a loss, a library can get a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
+| W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
@@ -104,6 +105,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W550 | [A tip with other files counted as a witness of an old backup's numbers](W550-tip-of-other-files-counts-as-a-witness.md) |
 | W551, W552, W553, W554, W555 | [What a lab did wrong when disks of an abandoned history came back](W551-keeping-erases-the-last-reading.md) |
 | W556, W557 | [A node adopted a reading that never had a number, and erased one that had](W556-another-reading-is-adopted.md) |
+| W558, W559, W560, W561, W562 | [What the million schedules at 14b2d6fc found and we fixed](W558-what-the-second-million-found.md) |
 | W496, W497 | [A lone node that had lost an unpublished file could stay behind](W496-lab-stays-behind-a-lost-file.md) |
 | W498 | [After a node had lost its keys, the directory could keep a context that nobody could open](W498-context-is-not-sealed-again.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |

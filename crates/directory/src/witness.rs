@@ -75,7 +75,10 @@ impl Witness {
         self.unjudged = self.doubted().collect();
         for (lab, seen) in std::mem::take(&mut self.latest) {
             self.accepted_since.retain(|loss| loss.lab != lab);
-            self.doubts.entry(lab).or_default().add(seen.histories, seen.removals);
+            let doubts = self.doubts.entry(lab).or_default();
+            doubts.add(seen.histories, seen.removals);
+            let counts = BTreeSet::from_iter(doubts.histories.iter().map(|it| it.deposits));
+            self.unjudged.extend((counts.len() < doubts.histories.len()).then_some(lab));
         }
         self.confirmed.clear();
     }
@@ -235,5 +238,18 @@ mod tests {
             witness.doubted().count()
         });
         assert_eq!(doubted, [0, 1, 1]);
+    }
+
+    #[test]
+    fn so_it_does_if_the_lab_has_never_confirmed_the_second() {
+        let (mut witness, mut other, mut first) = (Witness::default(), page_with(1), page_with(1));
+        (other.labs[0].history.hash, other.labs[0].is_confirmed) = ([8; 8], false);
+        first.labs[0].is_confirmed = false;
+        let doubted = [page_with(1), other, first].map(|mut page| {
+            witness.on_rewind();
+            witness.on_page(&mut page);
+            witness.doubted().count()
+        });
+        assert_eq!(doubted, [0, 0, 1]);
     }
 }

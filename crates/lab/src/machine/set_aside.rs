@@ -75,11 +75,11 @@ impl SetAsideReview {
             });
             let closed = link.filter(|&it| chains.is_closed(it));
             let skipped = link.and_then(|it| chains.skipped_by(digest, it));
-            let next = link.filter(|_| is_obsolete).and_then(|_| {
+            let is_stale = !has_loss && is_of_withdrawn_file(provenance, is_displaced, inventory);
+            let next = (is_obsolete || is_stale).then_some(digest).and_then(|digest| {
                 let is_kept = |it| inventory.ledger().marks().has_exactly(Mark::Kept(it));
                 chains.links_to(digest, false).find(|&it| !is_kept(it))
             });
-            let is_stale = !has_loss && is_of_withdrawn_file(provenance, is_displaced, inventory);
             if is_displaced && is_free && inventory.unnumbered.offer_for_adoption(digest) {
                 turn.wake_at = Some(turn.now.monotonic);
             } else if is_obsolete || !has_loss && is_unwanted || is_stale && has_read {

@@ -326,3 +326,35 @@ fn a_new_conversion_of_a_withdrawn_file_is_not_erased_while_its_record_is_unhear
     assert_eq!(world.published(), (2, vec![1]));
     assert!(world.nodes[0].disk.files.contains_key(&digest(2)));
 }
+
+#[test]
+fn a_replacement_of_a_lost_conversion_of_a_withdrawn_file_is_erased_with_it() {
+    let mut world = lab_of(1);
+    world.begin_upload(0, (digest(1), reading(0)), giving(""));
+    world.run_for(ms(3000));
+    let replaces = Some(directory::replacement_link(&digest(2), 0));
+    world.store_file(0, (digest(2), reading(0)), |_, _| ());
+    world.store_file(0, (digest(3), Provenance { replaces, ..reading(1) }), |_, _| ());
+    world.promises[0].asked_to_withdraw.extend([1, 2, 3].map(digest));
+    world.withdraw_number(1, None);
+    assert!(world.nodes[0].disk.files.is_empty());
+}
+
+/// The record's node has died before it got its reply, and the other's disk is full.
+#[test]
+fn one_of_two_nodes_gives_no_record_back_whose_context_it_cannot_save() {
+    let mut world = lab_of(2);
+    world.begin_upload(0, (digest(1), Default::default()), giving("mouse"));
+    world.run_until(|it| !it.directory.present_history(0).is_empty());
+    world.stop_node(0, true);
+    world.nodes[1].is_disk_full = true;
+    world.send(1, Event::SyncRequested);
+    world.run_for(ms(3000));
+    world.directory.restore(EMPTY);
+    world.directory.begin_era();
+    world.run_until(|it| it.directory.page(0).is_ok_and(|it| it.is_confirmed || it.count > 0));
+    world.stop_node(1, true);
+    world.nodes[1].is_disk_full = false;
+    world.start_lab();
+    assert!(world.published().0 == 0 || !world.context_of_file(1).is_empty());
+}

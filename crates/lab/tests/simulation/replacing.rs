@@ -210,6 +210,33 @@ fn a_deposit_that_was_kept_is_not_searched_beside_a_replacement_that_a_tip_calls
 }
 
 #[test]
+fn nor_is_it_withdrawn_for_one_that_has_been_called_off_already() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 1) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        let link = world.link_to_file(1);
+        world.promises[0].asked_to_withdraw.insert(digest(2));
+        world.begin_replacing(0, link, 2, "");
+        world.run_until(|it| it.nodes[0].disk.remembers(&[1, 2].map(digest)));
+        let unpublished = world.copy_disks().remove(0);
+        world.run_for(ms(3000));
+        let later_tip = world.nodes[0].tip.clone();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.keep_first_deposit();
+        world.stop_node(0, false);
+        world.nodes[0].disk = unpublished;
+        world.start_node(0);
+        world.run_until(|it| it.first_machine().is_withdrawn(&digest(2)));
+        world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(1000));
+        world.run_for(ms(500));
+        world.nodes[0].tip = later_tip;
+        world.start_lab_on(world.copy_disks());
+        assert_eq!(world.published(), (2, vec![2]));
+    }
+}
+
+#[test]
 fn a_replacement_that_began_before_a_removal_or_a_keeping_is_refused_and_erased() {
     let ends: [fn(&mut World); 3] = [
         |world| world.withdraw_number(1, None),

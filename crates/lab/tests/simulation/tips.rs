@@ -264,3 +264,27 @@ fn two_nodes_confirm_no_history_before_the_third_has_reported_the_receipts_of_it
         assert!(matches!(world.open_losses()[..], [Sighting::Deposits(_)]));
     }
 }
+
+/// The peers suspect a loss until they have the deposit again, and cannot reach the directory.
+#[test]
+fn a_node_that_has_waited_for_its_peers_confirms_with_what_they_have_brought() {
+    for mut world in worlds().filter(|world| world.nodes.len() == 3) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        let old_tip = world.nodes[2].tip.clone();
+        world.save([2]);
+        let later = world.copy_disks();
+        world.go_back_with_tips(backup, earlier);
+        world.nodes[2].tip = old_tip;
+        let until = world.now + ms(30_000);
+        world.cuts.extend([0, 1].map(|it| ((Host::Node(it), Host::Directory), until)));
+        world.start_lab();
+        for (node, disk) in later.into_iter().enumerate().take(2) {
+            world.stop_node(node, false);
+            world.nodes[node].disk = disk;
+            world.start_node(node);
+        }
+        world.run_until(|world| world.directory.page(0).unwrap().is_confirmed);
+        assert_eq!(world.published().0, 2);
+    }
+}

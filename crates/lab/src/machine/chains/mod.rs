@@ -321,9 +321,13 @@ impl<'a> Chains<'a> {
     /// replacement. That may be all that is left of the run, and cannot be called off.
     fn is_keeping_void(self, link: ShortDigest, old: &RecordedDeposit) -> bool {
         let marks = self.ledger.marks();
+        // A node that did not know of the publication may have called it off.
+        let is_left = |new: &RecordedDeposit| {
+            new.number <= self.ledger.published() && !self.is_ended(run_link(&new.digest))
+        };
         marks.has_exactly(Mark::Kept(link))
             && (marks.has_exactly(Mark::Replaced(name_of(&old.digest)))
-                || self.user_of(link).is_some_and(|it| it.number <= self.ledger.published()))
+                || self.user_of(link).is_some_and(is_left))
             && !self.is_closed(run_link(&old.digest))
             && self.replacements(old.digest).filter_map(link_of).all(|it| self.is_ended(it))
     }

@@ -161,7 +161,7 @@ impl DirectoryReconciler {
             Some(Ok(())) if inventory.unchecked_replacements().next().is_some() => return,
             Some(Ok(())) => self.to_publish = copies.count,
             // A record goes back before its context, which a crash would then lose.
-            Some(Err(Refusal::Unsaved)) if self.standing.is_reconciled && peers.count() == 0 => {
+            Some(Err(Refusal::Unsaved)) if self.standing.is_reconciled && peers.count() < 2 => {
                 let ledger = inventory.ledger();
                 let kept = page.count.max(ledger.perhaps_published());
                 if ledger.records_after(kept).any(|it| ledger.contexts().get(&it.digest).is_some())

@@ -117,6 +117,10 @@ impl DirectoryReconciler {
         let Stage::GivingBack(page, mut lost, _) = std::mem::take(&mut self.stage) else {
             unreachable!("only a pass that has given back confirms")
         };
+        // A peer may have stopped suspecting a loss because it has brought those records.
+        if inventory.ledger().published() >= lost.first + lost.deposits.len() as u32 {
+            return self.request();
+        }
         lost.bins.union_with(&directory_gaps::bins_to_confirm_with(inventory));
         self.send(page, Restoration { confirms: true, ..lost }, false, inventory, turn);
     }

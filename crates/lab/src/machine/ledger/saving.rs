@@ -114,12 +114,12 @@ impl Ledger {
         }
         self.unerased_contexts.clear();
         let all = (self.has_joined.then_some(Fact::Joined).into_iter())
+            .chain(self.contexts.lasting().cloned().map(Fact::Context))
             .chain(self.records_after(0).cloned().map(Fact::Recorded))
             .chain(self.agreements().iter().cloned().map(Fact::Agreed))
             .chain(self.retired.iter().copied().map(Fact::Retired))
             .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
             .chain(self.marks.all().map(Fact::Marked))
-            .chain(self.contexts.lasting().cloned().map(Fact::Context))
             .chain(self.has_left.then_some(Fact::Left));
         (all.collect(), true)
     }
