@@ -904,7 +904,7 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The simulation's model of a fetch | It first holds the log's file against the record, as the driver now does (W553) | Sound, by a second reader. The model does no more than the driver, whose own step no schedule tests |
 | The simulation's check of withdrawn runs | Three excuses, each only in a lab that has lost promises. A withdrawal is lost once no disk, tip or directory has its own mark, where another history's like marks used to count (seed 50,102,755). A revival's loss counts as reported if it was open already (50,214,749). A file that no disk had at the withdrawal may stay, if it is retired or an unnumbered revival with an open link (50,219,059). All three seeds are of the new plan with abandoned histories, and W495's scenes and plant still fail without its fix | **Weaker,** and accepted by a second reader. Each needs a lost promise. The third keeps a withdrawn run's file on a disk, unsearched. Its case of a revival is a new inherent limit |
 | The simulated operator, in a dispute | After 30 s it keeps the directory's file, if every peer has another than the node. The lab refuses the other side then, and says so (W555) | **Weaker,** and accepted by a second reader. It needs a lost disk or tip, and a dispute that 30 s of asking for the other side have not ended |
-| The simulation's contexts after an accepted loss | Seed 51,137,349 of the plan of W570. The curator accepted the loss of a deposit whose file no node had, so its context was erased, as the guide says. The file was then sent without one. "No context" is now possible again from such an erasure on, if no loss is open then. That holds also if a full disk keeps the node from saving it (seed 61,010,482; added after the second reading) | Weaker for those files alone, and no stale context passes. The seed of W570 still fails without its fix. Accepted by a second reader: it needs a lost disk, a lost receipt and no open loss |
+| The simulation's contexts after an accepted loss | Seed 51,137,349 of the plan of W570. The curator accepted the loss of a deposit whose file no node had, so its context was erased, as the guide says. The file was then sent without one. "No context" is now possible again from such an erasure on, if no loss is open then. That holds also if a full disk keeps the node from saving it (seed 61,010,482) | Weaker for those files alone, and no stale context passes. The seed of W570 still fails without its fix. Accepted by a second reader: it needs a lost disk, a lost receipt and no open loss |
 | The simulation's files that a withdrawal may leave | A file counts as having been on a disk at the withdrawal only if it had the same link then | **A little weaker,** and accepted by a second reader. Another reading under that digest is another file, and the excuse still needs a lost promise |
-| The simulation's check of a run with a receipt | In seed 52,025,129 of the plan with abandoned histories, the operator kept a history without the run, which had been withdrawn. Its records rightly got no new numbers. A run may now lack any record if a settlement has taken its receipt's number and a curator has withdrawn it, as was so for single files | Awaits a second reader |
-| The audit of removals, after a restore while the aggregators are stopped | It wanted 200 from each replica's `/healthz`, which is now 503 until keepers have reached it. Fourteen cases failed by that alone. It also takes the reason that names the keepers, which only a leader or a follower gives. A fifteenth case wanted an open directory while all keepers are cut off, and failed on 0.4.0 too. It has the same rule now | Awaits a second reader |
+| The simulation's check of a run with a receipt | In seed 52,025,129 of the plan with abandoned histories, the operator kept a history without the run, which had been withdrawn. Its records rightly got no new numbers. A run may now lack any record if a settlement has taken its receipt's number and a curator has withdrawn it, as was so for single files | **A little weaker,** and accepted by a second reader. It needs a settlement, and a curator who asked for that withdrawal, which need not have been confirmed |
+| The audit of removals, after a restore while the aggregators are stopped | It wanted 200 from each replica's `/healthz`, which is now 503 until keepers have reached it. Fourteen cases failed by that alone. It also takes the reason that names the keepers, which only a leader or a follower gives. A fifteenth case wanted an open directory while all keepers are cut off, and failed on 0.4.0 too. It has the same rule now | Accepted by a second reader. It follows W301, under which such a replica no longer passes for healthy. The fifteenth case is **weaker** by one demand, which the contract's section 7 forbids |

@@ -93,6 +93,7 @@ A second checker, who had written none of the product, ran these as `.ci/rest` d
 | Part 1 | Draft | 8211 | 110 | 440,928 | 1,730 to 1,504 | Passed, with 16 late answers of a frozen gateway (F31) |
 | From the real 0.4.0, on eight cores | Draft | 8221 | 46 | 15,217 | | Passed, with 19 verdicts that rest on timing. 7,048 of 7,050 batches were good |
 | Part 5 | Draft | 8215 | 21 | 225,669 | 2,249 to 1,956 | Passed. Twelve labs grew by 9%, so the 16% had come from running six |
+| Part 2 | Draft | 8212 | 75 | 520,395 | 1,730 to 989 | **Failed** by one replacement (W600). Its first limit was measured while part 5 was being judged on its cores, and its last minutes shared them with other work |
 
 **The check could not have passed at its own size.** After 470 s, twelve labs have retired over 10,000 deposits, and answers omit the longer lists, as the contract allows. The check had assumed that no run gets so far, and reported 26,297 wrong answers in part 6.
 All of them lie after the first omission. That record has no lists, so its last 77 s stay unjudged. The clients now fetch the lists, and part 1 had 18,402 such answers, all exact.

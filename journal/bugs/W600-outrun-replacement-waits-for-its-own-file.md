@@ -1,6 +1,6 @@
 # W600: A replacement that has lost a race waits 15 s for its own file
 
-Found by the promise check, in part 6 (seed 8206) and part 4 (seed 8204). It is open. Nothing was wrong or lost.
+Found by the promise check, in parts 6, 4 and 2 (seeds 8206, 8204 and 8212). It is open. Nothing was wrong or lost.
 
 ## How it shows
 
