@@ -5,6 +5,7 @@ Of the rows with the right shift, a margin of 12.5, a shifted ion and no known p
 """
 
 import random
+import re
 
 from checks.harness.verdict import need
 from checks.probes.kits import science_kit as kit
@@ -26,6 +27,8 @@ with kit.federation() as (mesh, out):
     rows = kit.table(out / "run/variants.tsv")
 rows = [row for row in rows if abs(float(row["id"].split("|")[2]) - float(row["delta_mass"])) < 0.03 and float(row["margin"]) >= 12.5]
 rows = [row for row in rows if int(row["shifted_ions"]) >= 1 and row["explanation"] and not row["fasta_peptide"] and not row.get("held_peptide")]
+if kit.CONTROL:  # A shift of 14 has many explanations, and the ions must also prefer one. That is another rule.
+    rows = [row for row in rows if len(set(re.findall(r"[A-Z](\d+)", row["explanation"]))) == 1]
 need("enough variants are found", len(rows) >= 50)
 lost = sorted((row for row in rows if row["confident"] != "true"), key=lambda row: -int(row["shifted_ions"]))
 print(f"{len(rows) - len(lost)} of {len(rows)} true variants are confident")

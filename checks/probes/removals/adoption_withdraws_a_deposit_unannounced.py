@@ -1,7 +1,7 @@
 """W224. withdrawal.md: a withdrawal is for good.
 
 A crash leaves a replacement without a number. `lab deposits` lists its file as set aside, and advises `lab settle --adopt`. That must leave the
-old deposit alone until `--replace` names it. With `control` the file replaces nothing."""
+old deposit alone until `--replace` names it. With `control` the file replaces nothing, and goes beside it."""
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,7 +25,7 @@ with staged("--labs", 1) as mesh, ThreadPoolExecutor() as pool:
     need("the file is set aside", "Set aside" in mesh.run("lab", "deposits", "--lab", "lab-0000").stdout)
     adopt = ["lab", "settle", "--adopt", "--lab", "lab-0000"]
     for flags in [], ["--replace=7"]:
-        said = mesh.run(*adopt, *flags)
+        said = mesh.run(*adopt, *flags, *["--beside=1"] * ("control" in sys.argv))
         print(said.stdout, said.stderr)
         if "control" in sys.argv:
             sys.exit(not within(20, lambda: [it["withdrawn"] for it in listed(mesh)] == [False, False]))

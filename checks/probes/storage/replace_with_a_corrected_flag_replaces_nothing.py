@@ -2,7 +2,8 @@
 
 A curator deposits a library and forgets `--fixed-modification`, and another one and forgets `--preset`.
 Then the curator sends each very file again, with that flag and `--replace`.
-The command may refuse. If it succeeds, only the new reading may be searched. With the argument `control` the curator withdraws the first deposit by hand."""
+The command may refuse. If it succeeds, only the new reading may be searched. With the argument `control` the curator withdraws the first deposit by hand,
+and revives its scan."""
 import sys
 import time
 
@@ -24,12 +25,13 @@ with staged("--labs", 1) as mesh:
             need("the withdrawal", mesh.run("withdraw", number, "--yes", "--lab", "lab-0000").returncode == 0)
         else:
             print(f"with --replace={number}:", mesh.run("deposit", file, *flags, f"--replace={number}", "--lab", "lab-0000").stderr.strip())
-        again = mesh.run("deposit", file, *flags, "--replace", "--lab", "lab-0000")
+        again = mesh.run("deposit", file, *flags, "--replace", *[f"--revive={number}"] * ("control" in sys.argv), "--lab", "lab-0000")
         print(f"with {' '.join(flags)} --replace, exit {again.returncode}:", (again.stdout + again.stderr).strip().split(": ", 1)[1])
         succeeded[peptide] = again.returncode == 0
     time.sleep(11)
     search = lambda: (reply := mesh.search([*map(spectrum_of, SCENES)], distinct="spectrum"))[0] == 200 and reply[1]["status"] == "complete" and reply[1]
     hits = [[(hit["deposit"], hit["peptide"]) for hit in result["hits"]] for result in until("a complete answer", search)["results"]]
     print("the hits are", hits)
-wanted = [old.replace("NLV", "N[Deamidated]LV") if succeeded[old] else old for old in SCENES]
-sys.exit([[peptide for _, peptide in found] for found in hits] != [[peptide] for peptide in wanted])
+need("a file is taken again", any(succeeded.values()) or "control" not in sys.argv)
+wanted = [[old.replace("NLV", "N[Deamidated]LV")] if succeeded[old] else [old] * ("control" not in sys.argv) for old in SCENES]
+sys.exit([[peptide for _, peptide in found] for found in hits] != wanted)
