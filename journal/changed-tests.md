@@ -908,6 +908,6 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The simulation's files that a withdrawal may leave | A file counts as having been on a disk at the withdrawal only if it had the same link then | **A little weaker,** and accepted by a second reader. Another reading under that digest is another file, and the excuse still needs a lost promise |
 | The simulation's check of a run with a receipt | In seed 52,025,129 of the plan with abandoned histories, the operator kept a history without the run, which had been withdrawn. Its records rightly got no new numbers. A run may now lack any record if a settlement has taken its receipt's number and a curator has withdrawn it, as was so for single files | **A little weaker,** and accepted by a second reader. It needs a settlement, and a curator who asked for that withdrawal, which need not have been confirmed |
 | The audit of removals, after a restore while the aggregators are stopped | It wanted 200 from each replica's `/healthz`, which is now 503 until keepers have reached it. Fourteen cases failed by that alone. It also takes the reason that names the keepers, which only a leader or a follower gives. A fifteenth case wanted an open directory while all keepers are cut off, and failed on 0.4.0 too. It has the same rule now | Accepted by a second reader. It follows W301, under which such a replica no longer passes for healthy. The fifteenth case is **weaker** by one demand, which the contract's section 7 forbids |
-| The control of `adoption_withdraws_a_deposit_unannounced` | Its file shares a scan with the live deposit, so the adoption now asks. It answers `--beside=1` | The same assertion. The probe itself is unchanged. Not yet read by another |
-| The control of `replace_with_a_corrected_flag_replaces_nothing` | A withdrawn scan now needs `--revive`, which it gives. One of its two files is now refused for its ions, and must then have no hit. The other must be taken | **Weaker** by that file, which the probe itself no longer gets past either. Not yet read by another |
-| The control of `true_variants_of_minus_one_dalton_are_refuted` | It failed on 0.4.0 too, with the same 166 of 201. A shift of 14 often has explanations at several sites, and the guide calls such a row confident only if the ions prefer one. It now counts the rows with one site, of which 162 of 169 are confident | **Narrower,** with the same 90%. The filter was chosen after the failure. The probe itself is unchanged. Not yet read by another |
+| The control of `adoption_withdraws_a_deposit_unannounced` | Its file shares a scan with the live deposit, so the adoption now asks. It answers `--beside=1` | The same assertion. The probe itself is unchanged. Accepted by a second reader |
+| The control of `replace_with_a_corrected_flag_replaces_nothing` | A withdrawn scan now needs `--revive`, which it gives. One of its two files is now refused for its ions, and must then have no hit. The other must be taken | **Weaker** by that file, which the probe itself no longer gets past either. Accepted by a second reader |
+| The control of `true_variants_of_minus_one_dalton_are_refuted` | It failed on 0.4.0 too, with the same 166 of 201. A shift of 14 often has explanations at several sites, and the guide calls such a row confident only if the ions prefer one. It now counts the rows with one site, of which 162 of 169 are confident | **Narrower,** with the same 90%. The filter was chosen after the failure. The probe itself is unchanged. Accepted by a second reader |
