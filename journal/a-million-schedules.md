@@ -44,23 +44,75 @@ A build with `--release`, `target-cpu=native`, assertions and overflow checks ta
 | The same, on the frozen code | 40,000,000 | 27,000 | [W493](bugs/W493-record-travels-without-its-context.md) |
 | With W492's fix | 41,000,000 | 11,000 | |
 | 5e46a4e6 | 42,000,000 | 171,500 | [W494](bugs/W494-interrupted-withdrawal-passes-for-a-replacement.md) |
-| **e8c0a13a, the last change of the lab** | 43,000,000 | **693,000** | **Seven, below** |
-
-| Seed at e8c0a13a | Plan | What it is |
-|---|---|---|
-| 43,077,691 | `begin_alike` | **A withdrawn run came back in silence** ([W495](bugs/W495-abandoned-disks-revive-a-run-in-silence.md), open) |
-| 43,074,429 | `no_confirmed_context` | A lab stayed out of the answers ([W496](bugs/W496-lab-stays-behind-a-lost-file.md), since fixed) |
-| 43,018,114 | `labs_keep` | A node did not hear of a record (W497, since fixed) |
-| 43,632,058 | `no_confirmed_context` | A spare copy of a context stayed unreadable ([W498](bugs/W498-context-is-not-sealed-again.md), since fixed) |
-| 43,101,593 | `begin_alike` | A set-aside file outlasted its run's withdrawal, since a restore had lost the record that it was to replace. That is [an inherent limit](../docs/reference/inherent-limits.md#restores), which the checker lets pass only after a lost disk |
-| 43,034,323 | `no_run_loses` | The nodes rightly lacked a lost correction. The simulated operator took a half-done one with the same counter for a copy, and did not give it again |
-| 43,399,628 | `by_notices` | The only upload of a file that got a receipt gave no context, and the receipt said so. The checker expects one of the earlier uploads' |
-
-We left the checker as it is for the last three. All seven also fail on the code with W489's fix, so none comes from a later one. **So the aim of a million schedules that lose, revive and double nothing is missed.** About one in 80,000 fails, where it was one in 17,000, and nearly each in a way of its own. Expect another million to find more.
-
-Every seed that had failed on earlier code passes at e8c0a13a. That proves little, since most changes of the lab or of `search` give a seed another schedule. Each fix but W482's therefore has a scene or a plan, which we saw fail without it.
+| e8c0a13a | 43,000,000 | 998,000 | **Eleven, below** |
 
 Two bugs came from elsewhere. A probe found [W487](bugs/W487-marks-confuse-alike-digests.md), which no schedule could reach, since all their digests were hashes. [W489](bugs/W489-half-made-withdrawal-stays-searched.md) showed while an unrelated bug was planted, so read what a plant is caught by.
+
+## The first million, at e8c0a13a
+
+We traced each seed on the unchanged code, since most changes of the lab or of `search` give a seed another schedule. For the same reason each fix has a scene or a plan, which we saw fail without it, unless its page says otherwise.
+
+| Seed | Plan | What it was |
+|---|---|---|
+| 43,077,691 | `begin_alike` | A withdrawn run came back in silence ([W495](bugs/W495-abandoned-disks-revive-a-run-in-silence.md)) |
+| 43,694,931 | `no_scan_is_saved_again_unasked` | A file was adopted beside a copy of its scans ([W571](bugs/W571-restore-doubles-a-library.md), of which [W572](bugs/W572-library-is-adopted-beside-its-copy.md) is open). We had first taken it for an allowed adoption |
+| 43,820,378 | `no_run_loses` | A deposit came back without its confirmed context ([W570](bugs/W570-context-goes-with-a-lost-record.md)) |
+| 43,764,513 | `several_readings` | A fetch overwrote the recorded reading of a deposit that had no receipt ([W553](bugs/W551-keeping-erases-the-last-reading.md)) |
+| 43,101,593 | `begin_alike` | A set-aside file outlasted its run's withdrawal (W554, on the same page). We had first taken it for an inherent limit |
+| 43,074,429 | `no_confirmed_context` | A lab stayed out of the answers ([W496](bugs/W496-lab-stays-behind-a-lost-file.md)) |
+| 43,018,114 | `labs_keep` | A node did not hear of a record (W497) |
+| 43,632,058 | `no_confirmed_context` | A spare copy of a context stayed unreadable ([W498](bugs/W498-context-is-not-sealed-again.md)) |
+| 43,908,723 | `several_readings` | The checker's. A node that was cut off had declared a dispute, which it ended by itself 1.9 s after the faults |
+| 43,034,323 | `no_run_loses` | The simulated operator's. It took a half-done correction for a copy of a lost one, and did not give that again |
+| 43,399,628 | `by_notices` | The checker's. The only upload with a receipt gave no context, and the receipt said so |
+
+Those eight bugs are fixed, and [the three rules were replaced](changed-tests.md).
+
+## Dense plans
+
+Most of those followed several restores, so two new plans make such schedules common. One moves whole labs back and forth between their histories, and withdraws and revives one run in each. The other loses records beside their contexts.
+In the runs below the first failed about once in 12,000 schedules, where all plans together had failed once in 90,000. Its first draft did not find W495 in 10,000, since it revived too little.
+
+| Code | First seed | Schedules | Failed |
+|---|---|---|---|
+| W495's fix | 50,000,000 | 12,000 of that draft, and 12,000 of four other plans | [W551 and W552](bugs/W551-keeping-erases-the-last-reading.md), three in all |
+| The lab of 5097b25a | 50,100,000 | 10,000 of the draft | One file that stayed, which we did not trace |
+| With the fixes of W551 to W554 | 50,100,000 | 20,000 of the draft | The checker held the lab to a withdrawal that nothing knew of any more |
+| The same | 50,200,000 | 20,000 of the plan | Two more faults of the checker |
+| The same | 50,300,000 | 30,000 of the plan | A second case of W495, and W555 twice |
+| The same | 50,400,000 | 30,000 of five other plans | |
+| 38cc4bb7 | 51,000,000 | 177,000 of all fourteen | [W556](bugs/W556-another-reading-is-adopted.md) twice, a third case of W495, and two faults of the model |
+| 801b0f0a | 52,000,000 | 73,500 of five | One fault of the checker |
+| 116f2913 | 53,000,000 | 140,500 of all | |
+
+The usual seeds found W550 and a second case of W551, when fixes gave them other schedules. A run for another change found W557 and W562. [W570's page](bugs/W570-context-goes-with-a-lost-record.md) and its neighbours have the runs of the second plan.
+
+## The second million, at 14b2d6fc
+
+1,001,000 schedules from seed 80,000,000 went round all fourteen plans, in about a quarter of an hour on 32 cores beside other work. **Twelve failed, so the aim of a million that lose, revive and double nothing is missed.** None revived a withdrawn run or doubled one, and each followed a restore.
+
+| Seed | Plan | What it was | State |
+|---|---|---|---|
+| 80,169,845 | `no_run_loses` | **A run lost both its readings,** by a rule of W551's fix | [W558](bugs/W558-what-the-second-million-found.md), fixed |
+| 80,356,694 | `earlier_release_wrote` | A lab was confirmed without a deposit that its nodes had | W559, fixed |
+| 80,382,152, 80,621,188 and 80,232,810 | `outlast_their_records`, `by_notices` and `no_run_loses` | A deposit with no receipt was searched without its context. The third needs a torn rewrite of the ledger, which only the model has | W560, fixed |
+| 80,406,497 | `gateways_cover` | A gateway covered a lab without a deposit that it had seen | W561, fixed. [W563](bugs/W563-gateway-trusts-the-longer-history.md) is open |
+| 80,564,161 | `outlast_their_records` | A file that was sent again without a context lost its confirmed one | W573 |
+| 80,466,445 | `outlast_their_records` | A deposit whose withdrawal was lost came back with a stale context | W574, on the same page |
+| 80,550,082 and 80,669,298 | `outlast_their_records` | Damaged ledgers gave their receipts' numbers up to a machine that had been abandoned. The lab said so | W575, open |
+| 80,486,389 | `abandoned_histories_come` | A replacement came back on abandoned disks without the corrections of its predecessor | W576, open |
+| 80,250,380 | `by_notices` | A set-aside revival outlasted its run's withdrawal. The deposit that it names had lost its record and been erased | [An inherent limit](../docs/reference/inherent-limits.md#restores), which the checker lets pass only after a lost disk. We left that |
+
+The rate is as it was, one in 83,000, with two harder plans that gave six of the twelve. The twelve older plans failed once in 143,000. Expect another million to find more.
+
+56,000 more ran with the fixes of W558 to W562, from seed 82,000,000. Four failed, and all four fail at 14b2d6fc too. None is fixed.
+
+| Seed | Plan | What it was |
+|---|---|---|
+| 82,030,541 | `several_readings` | A node listed a deposit as lost while its peer had the file ([W564](bugs/W564-deposit-is-briefly-called-lost.md), open) |
+| 82,003,193 | `abandoned_histories_come` | Each of two histories had replaced the reading that the other kept, so the run had none. The lab reported a loss. That is [an inherent limit](../docs/reference/inherent-limits.md#restores), which the checker misses if both used the same digests |
+| 82,046,231 | `outlast_their_records` | Receipts lost their numbers after damaged ledgers and old machines, and the lab reported a loss. It looks like W575, and is not traced further |
+| 82,050,236 | `no_confirmed_context` | A replacement on an old disk kept an inherited context that the checker held to be outdated. It looks like W576, and is not traced further |
 
 This runs 100,000 of each plan:
 
@@ -94,7 +146,7 @@ Those six are a stale view, a gateway that believes a restored directory, a with
 | An outline of an earlier era | The same scene |
 | A lab that names a retirement before it has indexed the replacement | A unit test |
 
-"An epoch that no second node has" was counted as caught, but its seed failed by W489. Planted again at e8c0a13a, it passed every scene, and as many schedules as ran in 100 s. **So it counts as missed.**
+"An epoch that no second node has" was counted as caught, but its seed failed by W489. Planted again at e8c0a13a, it passed every scene, and as many schedules as ran in 100 s. A scene catches it now: a failed correction from before a restore then outranks a confirmed one. So the rule is needed.
 
 ## What only real processes found
 
@@ -111,16 +163,6 @@ Those six are a stale view, a gateway that believes a restored directory, a with
 |---|---|
 | A run without a reading, after the lab has reported its replacement as lost | [Inherent](../docs/reference/inherent-limits.md#restores) |
 | A set-aside file whose predecessor's record was lost with a disk | The same |
+| An unnumbered revival, or a retired one, that came back on a disk after its run's withdrawal | The same, and [W495](bugs/W495-abandoned-disks-revive-a-run-in-silence.md). Neither is searched |
 | Receipts beyond a replacement whose file is lost, if the tips went back too or the lab reports it | The same, as a loss that nobody saw |
 | After a restore, a run that is searched again although a withdrawal had hidden it | That withdrawal was never confirmed. A confirmed one is checked |
-
-## Four failures that are not explained
-
-The run at e8c0a13a went on from 693,000 schedules to 998,000, and four more failed. They are traced only in part, and have no page among the bugs yet. `SEEDS=N TRACE=1 cargo test -p spectramesh-lab --test simulation FILTER` prints one.
-
-| Seed | Filter | The checker says | What we saw |
-|---|---|---|---|
-| 43764513 | `several_readings` | A recorded deposit is on no disk | **It may be a loss.** A published deposit is listed as lost after several restores, though no disk was lost. We saw no receipt for it |
-| 43820378 | `no_run_loses` | A context is lost | **It may be a wrong answer.** After the directory and the disks went back twice, a file was numbered again with an empty context |
-| 43694931 | `no_scan_is_saved_again_unasked` | A scan is live twice unasked | Probably an allowed adoption, which the checker blames on an upload under way |
-| 43908723 | `several_readings` | An ordinary restore needs an operator | Not traced |
