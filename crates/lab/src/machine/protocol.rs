@@ -300,7 +300,8 @@ pub struct Tip {
     /// The withdrawals of whole runs that no replacement has overridden.
     #[serde(default, with = "super::marks::as_digits")]
     pub standing: Vec<RunWithdrawal>,
-    /// The latest that this node has confirmed of each deposit.
+    /// The latest that this node has confirmed of each deposit. Those of withdrawn ones stay, since a
+    /// restore may lose the withdrawal too.
     pub corrections: Vec<(Digest, ContextVersion)>,
 }
 

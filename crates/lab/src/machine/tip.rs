@@ -93,7 +93,6 @@ impl TipKeeper {
             return;
         }
         self.seen = Some((published, ledger.retired().clone(), ledger.bar_count()));
-        self.corrections.retain(|digest, _| !ledger.is_withdrawn(digest));
         let is_withdrawn = |&it: &u32| it <= published.deposits && ledger.is_withdrawn_number(it);
         let withdrawn = Vec::from_iter(ledger.retired().iter().copied().filter(is_withdrawn));
         let tip = Tip {

@@ -69,6 +69,45 @@ fn a_lost_deposit_that_is_sent_again_without_a_context_keeps_its_own() {
     }
 }
 
+/// A backup was taken while the correction was on its way, and has the first context too, or not.
+#[test]
+fn so_it_does_if_no_disk_knows_that_this_was_confirmed() {
+    for (mut world, has_first) in worlds().zip([false, true].repeat(12)) {
+        world.send_first_file(giving("rat"));
+        let correction = world.lose_corrected_deposit(|disk| {
+            let last = disk.context_of(&digest(1)).unwrap().clone();
+            disk.ledger.retain(|fact| match fact {
+                Fact::Context(it) if it.digest == digest(1) => {
+                    it.version != last.version && (has_first || it.context == last.context)
+                }
+                _ => true,
+            });
+            let mut unmarked = last;
+            unmarked.version.counter -= 1;
+            disk.ledger.push(Fact::Context(unmarked));
+        });
+        world.send_first_file(GivenContext::default());
+        assert_eq!(world.listed_context(), Some(correction));
+    }
+}
+
+#[test]
+fn a_correction_is_missed_if_it_is_lost_together_with_a_later_withdrawal() {
+    for mut world in worlds() {
+        world.send_first_file(giving("rat"));
+        let (backup, earlier) = world.back_up_all();
+        world.give_first_deposit("mouse");
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.withdraw_number(1, None);
+        world.go_back_with_tips(backup, earlier);
+        world.start_lab();
+        world.accept_losses(0);
+        world.run_for(ms(10_000));
+        assert_eq!(world.published(), (1, vec![]));
+        assert_eq!(world.listed_context(), None);
+    }
+}
+
 #[test]
 fn a_correction_is_erased_once_the_loss_of_its_file_is_accepted_and_missed_if_that_comes_back() {
     for mut world in worlds() {

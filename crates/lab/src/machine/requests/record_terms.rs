@@ -60,11 +60,9 @@ impl Submission {
         let context = match old.filter(|_| context.is_empty() && olds.is_some()) {
             None if !context.is_empty() => context.clone(),
             None if own.is_none() || lost.is_some() => return Ok(None),
-            // The file may have had a receipt, under a number that is lost.
-            None => contexts
-                .last_copied(&digest)
-                .map_or(context, |it| &it.context)
-                .without(not_inherited),
+            // The file may have had a receipt, under a number that is lost. The mark that its context
+            // was copied may be lost too.
+            None => contexts.get(&digest).map_or(context, |it| &it.context).without(not_inherited),
             Some(old) => {
                 let whole = contexts.latest(&old).ok_or(Refusal::ContextLost)?;
                 let left = whole.context.without(not_inherited);
