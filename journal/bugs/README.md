@@ -8,6 +8,8 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 
 | Id | What happened |
 |---|---|
+| W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
+| W576 | [A replacement that comes back from an abandoned history misses a later correction](W576-returning-replacement-misses-a-correction.md) |
 | W572 | [After a loss, a library can get a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
 | W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
 | W564 | [After a restore, a node can list a deposit as lost while its peer has the file](W564-deposit-is-briefly-called-lost.md) |
@@ -112,6 +114,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W498 | [After a node had lost its keys, the directory could keep a context that nobody could open](W498-context-is-not-sealed-again.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
+| W573, W574 | [Two more ways in which a restore undid a confirmed context in silence](W573-confirmed-context-is-undone.md) |
 | W650 | [A mesh with hundreds of aggregators did not come back after a restart](W650-wide-mesh-does-not-survive-a-restart.md) |
 | W486 | [A deposit that came back from a lost history waited for its curator needlessly](W486-displaced-file-waits-needlessly.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |

@@ -1,0 +1,21 @@
+# W576: A replacement that comes back from an abandoned history misses a later correction
+
+It is open. Seed 80,486,389 of `abandoned_histories_come_back` shows it at 14b2d6fc.
+
+## How it shows
+
+A deposit is replaced, and the directory and the lab's disks go back to before that. The curator corrects the old deposit's context. Then disks that have the replacement come back.
+
+The replacement takes over again, with the context that it had inherited before the correction. The lab is sound, and filters go by that context until the curator corrects the replacement too.
+
+## Cause
+
+A replacement takes its predecessor's corrections only until it is published (`Chains::inherits_from`). On those disks it has long been, and the predecessor is withdrawn. So the nodes read the correction from the directory, and erase it with that withdrawal.
+
+## What would mend it
+
+The directory and one tip have the correction, so this is no inherent limit. A node that reads a withdrawn deposit's context could pass it to the replacement, if its version is higher. That must come before the node gives the withdrawal back, and must spare revivals and the chains of 0.3.0, whose versions do not count along the run. We have not tried it.
+
+## Tests
+
+Only that seed.
