@@ -71,4 +71,4 @@ pub use protocol::sighting_options::{SCORE_STEP, SightingOptions};
 pub use protocol::sightings::Sighting;
 pub use protocol::{notice_frame, pieces, wire};
 pub use relay::HEARTBEAT;
-pub use tuning::{Tuning, switch};
+pub use tuning::Tuning;

@@ -58,20 +58,3 @@ pub(crate) const fn ms(milliseconds: u64) -> Duration {
 pub(crate) fn earlier(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
     a.into_iter().chain(b).min()
 }
-
-/// A trial's switch, from lines of `NAME=NUMBER` in the file that `SWITCHES` names. Nodes follow a change.
-pub fn switch(name: &str, usual: f64) -> f64 {
-    thread_local! {
-        static READ: std::cell::RefCell<Option<(Instant, Vec<(String, f64)>)>> = Default::default();
-    }
-    READ.with_borrow_mut(|read| {
-        read.take_if(|(at, _)| at.elapsed() > ms(500));
-        let (_, all) = read.get_or_insert_with(|| {
-            let text =
-                std::env::var("SWITCHES").ok().and_then(|it| std::fs::read_to_string(it).ok());
-            let pair = |it: &str| it.split_once('=').map(|(a, b)| (a.into(), b.parse().unwrap()));
-            (Instant::now(), text.unwrap_or_default().trim().split(',').filter_map(pair).collect())
-        });
-        all.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
-    })
-}

@@ -64,20 +64,6 @@ impl SearchThreads {
     }
 
     fn place(&self, job: SearchJob) {
-        let span = Duration::from_millis(search::switch("edf", 0.0) as u64);
-        if !span.is_zero()
-            && !job.is_costly()
-            && !job.gives_way()
-            && (self.ordinary.is_busy() || job.age() > Duration::from_millis(20))
-        {
-            for job in job.split_by_deadline(span) {
-                let is_wave = job.due() == job.arrival && job.is_short();
-                if let Some(first) = if is_wave { self.start(&job) } else { Some(0) } {
-                    self.ordinary.add(job, first);
-                }
-            }
-            return;
-        }
         let (pool, starts_here) = if job.is_costly() {
             (&self.costly, job.most_candidates() <= TRIVIAL_CANDIDATES)
         } else {
@@ -108,7 +94,7 @@ impl SearchThreads {
             if next == job.entry_count() {
                 return None;
             }
-            if thread_cpu_time() - started >= INLINE_CPU.mul_f64(search::switch("inline", 1.0)) {
+            if thread_cpu_time() - started >= INLINE_CPU {
                 return Some(next);
             }
         }

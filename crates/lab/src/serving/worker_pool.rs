@@ -144,20 +144,6 @@ impl WorkerPool {
         if is_behind || queue.jobs.iter().filter(is_ahead).count() >= MAX_QUEUED_JOBS {
             return search_job.refuse(Reason::Overloaded);
         }
-        let span = Duration::from_millis(search::switch("edf", 0.0) as u64);
-        if !span.is_zero() && self.cost == SearchCost::Ordinary {
-            let due = search_job.due();
-            let untouched = queue.jobs.iter_mut().filter(|job| job.next == 0 && first == 0);
-            let alike = untouched.filter_map(|job| Arc::get_mut(&mut job.search_job)).find(|job| {
-                job.due() <= due + span / 2 && due < job.due() + span && job.may_join(&search_job)
-            });
-            match alike {
-                Some(waiting) => waiting.join(search_job),
-                None => queue.jobs.push_back(QueuedJob { search_job: Arc::new(search_job), next: first }),
-            }
-            queue.jobs.make_contiguous().sort_by_key(|job| job.search_job.due());
-            return self.call_one_more(&mut queue);
-        }
         // Only the last, so that a request overtakes none that came before it.
         let waiting = queue.jobs.back_mut().filter(|job| job.next == 0 && first == 0);
         match waiting.and_then(|job| Arc::get_mut(&mut job.search_job)) {

@@ -68,7 +68,6 @@ impl FirstWave {
             return Vec::new();
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2));
-        let size = crate::switch("wave", size as f64) as usize;
         let is_needless = is_hurried && labs > batch.packed.len() * MOST_LABS_PER_SPECTRUM;
         let most = tuning.first_wave.min(batch.packed.len().max(LABS_FOR_ANY_BATCH));
         let size = if is_needless { 0 } else { size.min(most) };
@@ -154,13 +153,7 @@ impl FirstWave {
         let awaited = self.ordinals.iter().filter(|&&ordinal| is_awaited(ordinal)).count();
         let size = self.ordinals.len();
         let needed = match now - self.started {
-            _ if crate::switch("need", 1.0) < 1.0
-                && !is_being_read
-                && (size - awaited) as f64 >= size as f64 * crate::switch("need", 1.0) =>
-            {
-                0
-            }
-            waited if waited < TIMEOUT.mul_f64(crate::switch("wt", 1.0)) || waited < LIMIT && is_being_read => size,
+            waited if waited < TIMEOUT || waited < LIMIT && is_being_read => size,
             waited if waited < LIMIT => size.div_ceil(2),
             waited if waited < BUSY_LIMIT && size >= LARGE_WAVE => size / 4,
             _ => 0,

@@ -33,7 +33,7 @@ impl ThreadCount {
 
     /// The threads to wake for a job of this `age`, with so many `parts` queued in all.
     pub fn wanted(&self, age: Duration, parts: usize) -> usize {
-        let by_age = (age.div_duration_f64(DOUBLE_AFTER) * crate::switch("dbl", 1.0)).floor().exp2();
+        let by_age = age.div_duration_f64(DOUBLE_AFTER).floor().exp2();
         self.most(parts).min(by_age as usize)
     }
 
@@ -42,9 +42,7 @@ impl ThreadCount {
         if self.took <= self.used.mul_f64(SHORT_AT) {
             return usize::MAX;
         }
-        let work = self.used.div_duration_f64(WORK_PER_THREAD)
-            * parts as f64
-            * crate::switch("threads", 1.0);
+        let work = self.used.div_duration_f64(WORK_PER_THREAD) * parts as f64;
         (work.ceil() as usize).max(1)
     }
 }

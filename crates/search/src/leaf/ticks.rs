@@ -19,9 +19,7 @@ use crate::tuning::earlier;
 const URGENT_TICKS: u32 = 4;
 const LONGEST_STRETCH: Duration = Duration::from_millis(60);
 const SHORTEST_LONG_TICK: Duration = Duration::from_millis(56);
-fn beat_length() -> Duration {
-    Duration::from_millis(crate::switch("beat", 12.0) as u64)
-}
+const BEAT: Duration = Duration::from_millis(12);
 /// A full tick would gather so many requests where ticks begin, and where they reach that length.
 const GATHERED: [f64; 2] = [1.0, 4.0];
 /// The rate of requests is taken over about this time.
@@ -80,9 +78,7 @@ impl Ticks {
     /// Lengthens the ticks while frames wait at the labs anyway. Short ones gain little, since they
     /// are for large labs, where most of that wait is the search itself.
     pub fn adapt(&mut self, usual_wait: Duration, usual_trip: Duration, now: Instant) {
-        let full = self.full_length.mul_f64(crate::switch("tick", 1.0));
-        let [few, many] = GATHERED;
-        self.length = self.length.min(full);
+        let ([few, many], full) = (GATHERED, self.full_length);
         let gathered = self.recent_at(now) * full.div_duration_f64(MEMORY);
         let by_rate = full.mul_f64(((gathered - few) / (many - few)).clamp(0.0, 1.0));
         self.needed = by_rate.max(2 * usual_wait).min(full);
@@ -91,16 +87,12 @@ impl Ticks {
             true => usual_wait * 3 / 2,
             false => usual_wait / 3,
         }
-        .min(LONGEST_STRETCH.mul_f64(crate::switch("long", 1.0)));
-        let stretch = crate::switch("stretch", -1.0);
-        if stretch >= 0.0 {
-            self.stretch = Duration::from_millis(stretch as u64);
-        }
+        .min(LONGEST_STRETCH);
         self.usual_trip = usual_trip;
     }
 
     fn are_long(&self) -> bool {
-        self.length >= SHORTEST_LONG_TICK || crate::switch("own", 0.0) > 0.0
+        self.length >= SHORTEST_LONG_TICK
     }
 
     fn length(&self, is_urgent: bool) -> Duration {
@@ -111,7 +103,7 @@ impl Ticks {
     pub fn next(&mut self, is_urgent: bool, now: Instant) -> Instant {
         let are_long = self.are_long();
         let (length, is_urgent) =
-            if are_long { (beat_length(), false) } else { (self.length(is_urgent), is_urgent) };
+            if are_long { (BEAT, false) } else { (self.length(is_urgent), is_urgent) };
         let [ordinary, _] = self.latest;
         let latest = &mut self.latest[usize::from(is_urgent)];
         let next = match (*latest, ordinary) {
@@ -142,7 +134,7 @@ impl Ticks {
             let own = (usual + self.usual_trip).saturating_sub(round_trip);
             let length = own.clamp(usual * 2 / 3, usual * 4 / 3);
             // The nearest beat.
-            let earliest = lab.last.map(|last| last + length - beat_length() / 2).filter(|&it| it > now);
+            let earliest = lab.last.map(|last| last + length - BEAT / 2).filter(|&it| it > now);
             lab.coming = earlier(lab.coming, Some(earliest.map_or(now, |it| beat_from(beat, it))));
         }
         lab.coming.max(Some(now))
@@ -151,7 +143,7 @@ impl Ticks {
 
 /// The first beat that is before neither a `known` one nor `time`.
 fn beat_from(known: Instant, time: Instant) -> Instant {
-    known + beat_length() * time.saturating_duration_since(known).div_duration_f64(beat_length()).ceil() as u32
+    known + BEAT * time.saturating_duration_since(known).div_duration_f64(BEAT).ceil() as u32
 }
 
 #[cfg(test)]

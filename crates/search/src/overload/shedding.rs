@@ -214,7 +214,7 @@ impl LeafShedder {
         self.usual_wait = budget.mul_f64(shared).max(self.usual_wait.mul_f64(kept));
 
         let lowest = self.recent.lowest();
-        self.controller.steer(shared * crate::switch("adm", 1.0), LEAF_AIM, lowest, now);
+        self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
             let is_far_behind = lab.whole_delay(now) > Some(SPREAD * whole_median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
@@ -369,10 +369,6 @@ impl Offer {
 impl Sent {
     /// What cuts steer by.
     fn delay(&self, now: Instant) -> f64 {
-        if crate::switch("slack", 0.0) > 0.0 && self.offer.budget < LONG_BUDGET {
-            let spare = self.offer.budget.saturating_sub(USUAL_BUDGET);
-            return self.offer.delay(self.due + spare, now);
-        }
         self.offer.delay(self.due, now) * (1.0 - self.excused.unwrap_or(0.0))
     }
 }

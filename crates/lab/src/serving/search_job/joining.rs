@@ -36,32 +36,6 @@ impl SearchJob {
             && self.requests.iter().zip(&self.expiries).all(can_wait)
     }
 
-    /// When its most pressing request is due. A first wave is due at once.
-    pub fn due(&self) -> Instant {
-        match self.requests.iter().any(|request| request.is_first_wave) {
-            true => self.arrival,
-            false => self.expiries.iter().copied().min().unwrap_or(self.arrival),
-        }
-    }
-
-    /// Jobs whose requests are each due within `span` of each other. The first wave is one of them.
-    pub fn split_by_deadline(self, span: std::time::Duration) -> Vec<SearchJob> {
-        let mut requests = Arc::unwrap_or_clone(self.requests);
-        let left = |it: &Request| if it.is_first_wave { 0 } else { it.budget_ms };
-        requests.sort_by_key(left);
-        let mut groups: Vec<Vec<Request>> = Vec::new();
-        for request in requests {
-            match groups.last_mut() {
-                Some(group) if left(&request) - left(&group[0]) < span.as_millis() as u32 => {
-                    group.push(request)
-                }
-                _ => groups.push(vec![request]),
-            }
-        }
-        let job = |group| SearchJob::arrived_at(self.arrival, group, self.context.clone(), None);
-        groups.into_iter().map(job).collect()
-    }
-
     pub fn join(&mut self, later: SearchJob) {
         // Budgets count from the job's arrival.
         let gap = later.arrival.saturating_duration_since(self.arrival);
