@@ -97,7 +97,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [pacing.md](pacing.md) | The kernel's loops and prefetches, and what a weak threshold costs: a second miss |
 | [second-lines.md](second-lines.md) | Columns that lie in two lines, dilated rows, and look-ups on a wrong path: a third miss |
 | [families.md](families.md) | Bars, cores for popular peptides, and where the time goes when all cores search: a fourth miss |
-| [dense-peak.md](dense-peak.md) | What limits 128 dense labs: the kernel, and no cost of frames; a lost trial |
+| [dense-peak.md](dense-peak.md) | Why requests queue beside idle cores: dense labs lack CPU, and thin ones wait in Linux's run queues |
 | [frames.md](frames.md) | Sorted frames, threads by waiting time, and two savings that did not pay |
 | [compact-index.md](compact-index.md) | The index before that, in 158 bytes a spectrum |
 | [kernel.md](kernel.md) | The fragment index that it replaced |
