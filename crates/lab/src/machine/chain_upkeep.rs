@@ -139,7 +139,7 @@ fn stop_or_inherit(number: u32, inventory: &mut Inventory) {
     let new = ledger.record(number).expect("the caller has looked it up");
     let (digest, link) = (new.digest, link_of(new).unwrap_or_default());
     let is_earlier = chains.predecessor(new).is_some_and(|old| is_link_to(link, old));
-    if number > ledger.published()
+    if number > ledger.published().max(ledger.published_at_peer)
         && (chains.is_called_off(digest, link) || chains.came_too_late(new))
     {
         // In the history that was lost, it may have been replaced in its turn.

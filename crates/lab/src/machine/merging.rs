@@ -71,7 +71,9 @@ pub fn merge(
             inventory.set_retired(retired, turn);
         }
         let whole = inventory.chains().without_doubles(published);
-        inventory.ledger_mut().note_published(whole);
+        let ledger = inventory.ledger_mut();
+        ledger.note_published(whole);
+        ledger.published_at_peer = ledger.published_at_peer.max(published);
         needs_read |= whole < published || !absent_from(&own, retired).is_empty();
     }
     let ledger = inventory.ledger_mut();

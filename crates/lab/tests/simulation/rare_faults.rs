@@ -358,3 +358,28 @@ fn one_of_two_nodes_gives_no_record_back_whose_context_it_cannot_save() {
     world.start_lab();
     assert!(world.published().0 == 0 || !world.context_of_file(1).is_empty());
 }
+
+/// That disk also has a retirement which the others lack, so its node cannot take their list.
+#[test]
+fn an_abandoned_disk_erases_no_revival_that_a_peer_has_published() {
+    for mut world in worlds().filter(|it| it.nodes.len() > 1) {
+        world.save([1, 2, 3]);
+        world.promises[0].asked_to_withdraw.extend([1, 3].map(digest));
+        let (backup, earlier) = world.back_up_all();
+        [1, 1, 3].into_iter().for_each(|number| world.withdraw_number(number, None));
+        let abandoned = world.copy_disks().pop().unwrap();
+        world.go_back(backup, earlier);
+        world.start_lab();
+        world.withdraw_number(1, None);
+        world.replace(2, 4);
+        world.replace(1, 5);
+        let last = world.nodes.len() - 1;
+        world.stop_node(last, false);
+        world.nodes[last].disk = abandoned;
+        world.directory.restore(backup);
+        world.directory.begin_era();
+        world.start_lab();
+        world.run_for(ms(20_000));
+        assert!(world.nodes[0].disk.files.contains_key(&digest(5)));
+    }
+}

@@ -36,6 +36,8 @@ pub struct Ledger {
     numbers: HashMap<Digest, u32>,
     /// The directory is known to have published so many of the records. Only the tip saves that.
     published: u32,
+    /// A peer has said so of this many. It is more where the ledger lacks their retirements.
+    pub published_at_peer: u32,
     /// The file has had so many of them. This node has published no other.
     saved: u32,
     /// In the order in which the directory retired them.
@@ -130,6 +132,7 @@ impl Ledger {
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
         (self.published, self.saved) = (self.published.min(count), self.saved.min(count));
+        self.published_at_peer = self.published_at_peer.min(count);
         self.agreements.truncate(count);
         self.checked.truncate(count);
         self.contexts.truncate(count, &dropped);
