@@ -115,6 +115,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
 | W573, W574 | [Two more ways in which a restore undid a confirmed context in silence](W573-confirmed-context-is-undone.md) |
+| W577 | [A node on an abandoned disk had a published revival erased](W577-abandoned-disk-erases-a-revival.md) |
 | W650 | [A mesh with hundreds of aggregators did not come back after a restart](W650-wide-mesh-does-not-survive-a-restart.md) |
 | W486 | [A deposit that came back from a lost history waited for its curator needlessly](W486-displaced-file-waits-needlessly.md) |
 | W335 | [A restore of the directory made a sound lab `damaged`, if it had revived a run](W335-revived-run-makes-a-restored-lab-damaged.md) |

@@ -1,6 +1,6 @@
 # W575: One abandoned machine can take receipts' numbers from two damaged ledgers
 
-It is open. Seeds 80,550,082 and 80,669,298 of `outlast_their_records` show it at 14b2d6fc, and 60,104,652 of a denser plan did earlier.
+It is open. Seeds 80,550,082 and 80,669,298 of `outlast_their_records` show it at 14b2d6fc, and 60,104,652 of a denser plan did earlier. So does 82,046,231, at ab089638.
 
 ## How it shows
 

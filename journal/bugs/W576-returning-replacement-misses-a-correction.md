@@ -1,6 +1,6 @@
 # W576: A replacement that comes back from an abandoned history misses a later correction
 
-It is open. Seed 80,486,389 of `abandoned_histories_come_back` shows it at 14b2d6fc.
+It is open. Seed 80,486,389 of `abandoned_histories_come_back` shows it at 14b2d6fc, and 82,050,236 of `no_confirmed_context` at ab089638.
 
 ## How it shows
 
@@ -18,4 +18,4 @@ The directory and one tip have the correction, so this is no inherent limit. A n
 
 ## Tests
 
-Only that seed.
+Only those seeds.
