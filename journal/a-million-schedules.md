@@ -114,7 +114,7 @@ The rate is as it was, one in 83,000, with two harder plans that gave six of the
 | 82,046,231 | `outlast_their_records` | Receipts lost their numbers after damaged ledgers and old machines, and the lab reported a loss. It is [W575](bugs/W575-abandoned-machine-outranks-damaged-ledgers.md) |
 | 82,050,236 | `no_confirmed_context` | A replacement on an old disk kept an inherited context that the checker held to be outdated. It is [W576](bugs/W576-returning-replacement-misses-a-correction.md) |
 
-8,000 of `abandoned_histories_come` ran from seed 90,030,000, and 5,000 of two other plans. Two failed, and both fail at 14b2d6fc too. 90,030,221 erased a deposit with a receipt ([W577](bugs/W577-abandoned-disk-erases-a-revival.md), fixed). In 90,035,091 a withdrawn deposit is not erased.
+8,000 of `abandoned_histories_come` ran from seed 90,030,000, and 5,000 of two other plans. Two failed, and both fail at 14b2d6fc too. 90,030,221 erased a deposit with a receipt ([W577](bugs/W577-abandoned-disk-erases-a-revival.md), fixed). In 90,035,091 a lab stayed unconfirmed ([W578](bugs/W578-three-nodes-never-agree.md), open).
 
 This runs 100,000 of each plan:
 

@@ -10,6 +10,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 |---|---|
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
 | W576 | [A replacement that comes back from an abandoned history misses a later correction](W576-returning-replacement-misses-a-correction.md) |
+| W578 | [A lab whose nodes come back with two histories can stay unconfirmed](W578-three-nodes-never-agree.md) |
 | W572 | [After a loss, a library can get a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
 | W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
 | W564 | [After a restore, a node can list a deposit as lost while its peer has the file](W564-deposit-is-briefly-called-lost.md) |

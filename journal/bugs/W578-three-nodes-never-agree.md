@@ -1,0 +1,15 @@
+# W578: A lab whose nodes come back with two histories can stay unconfirmed
+
+It is open. Seed 90,035,091 of `abandoned_histories_come_back` shows it, at 14b2d6fc too.
+
+## How it shows
+
+After several restores the directory has none of a lab's records. Two nodes have a short history, and the third a long one that it knows to be published. In the 60 s after the last fault the lab is not confirmed, and some withdrawn deposit stays on a disk. We did not test whether a restart ends that.
+
+## Cause
+
+It is traced only in part. One of the two nodes reads the directory and rewrites its ledger about once a second, and ends up with the short history each time. We take it that it gives way to the third node, and then takes those records again from the other. That one keeps them, and we have not found out why.
+
+## Tests
+
+Only that seed.
