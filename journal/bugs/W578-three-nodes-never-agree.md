@@ -8,7 +8,7 @@ After several restores the directory has none of a lab's records. Two nodes have
 
 ## Cause
 
-It is traced only in part. One of the two nodes reads the directory and rewrites its ledger about once a second, and ends up with the short history each time. We take it that it gives way to the third node, and then takes those records again from the other. That one keeps them, and we have not found out why.
+It is traced only in part. One of the two nodes reads the directory and rewrites its ledger about once a second, and ends up with the short history each time. We take it that it gives way to the third node, and then takes those records again from the other. That one keeps them, since it has been in one pass from before the last fault. We have not found out what it waits for.
 
 ## Tests
 
