@@ -1,0 +1,17 @@
+# W602: A lab that learns of half a million retirements at once is `stalled` for 10 s
+
+Found by `listing_deposits_stalls_lab`, which can no longer be staged. It is open. It costs coverage and no hit.
+
+## How it shows
+
+A lab starts, and learns that the administrator has retired 525,600 of its deposits. From 5 to 15 s after it is first covered, about three in four searches call it `stalled`. It is then covered throughout the next 45 s.
+That was so in all four runs at 14b2d6fc. One run at 5097b25a had no stall, and one on 0.4.0 had the short one of [W100](W100-old-lab-stalls-after-its-start.md).
+
+## Suspected cause
+
+A profile has the lab's one async thread inserting marks, hashing them, and building the tip's standing withdrawals (`links.rs`, `standing_withdrawals.rs`). Those came with the fix of W495, and are made for all retirements in a few turns.
+We have not measured whether a later start stalls too.
+
+## Tests
+
+The probe of E7 and W100 ends as not staged, so nothing now shows that a long list leaves searches alone.
