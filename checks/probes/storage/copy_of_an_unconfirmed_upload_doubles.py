@@ -15,7 +15,8 @@ with staged("--labs", 1) as mesh:
     def start_directory():
         for node in mesh.nodes("directory"):
             mesh.restart(node)
-        until("the library is searched", lambda: hits_of(mesh, peptide_number(1)))
+        # The first file is set aside until some command asks for it.
+        until("the library is searched", lambda: hits_of(mesh, peptide_number(900 if "control" in sys.argv else 1)))
 
     until("the lab takes deposits", lambda: mesh.deposit(0, library([900]).encode()) == 201)
     (file := mesh.folder / "a.mgf").write_text(library(range(50)))
