@@ -78,7 +78,7 @@ The other runs had `--deposits-per-s 2`, where the default is 5.
 The runs of e8c0a13a shared their cores with each other and with other work. Their verdicts of timing were not traced further. Parts 4 and 6 are not among these runs.
 
 **Part 3.** Two nodes of a lab of three could send and not hear, for 13 s. One of them took a change of policy, got it noted in the directory, and answered 202. The third node then knew that it lacked a change, and answered nobody for 7 s.
-That is [W230](bugs/W230-node-without-peers-ignores-a-noted-block.md)'s fix at work, which the contract allows. The check's rule is older, and owes every lab that has one node without a fault. It is unchanged, so any part can fail in this way.
+That is [W230](bugs/W230-node-without-peers-ignores-a-noted-block.md)'s fix at work, which the contract allows. The check's rule is older, and owes every lab that has one node without a fault. It has been replaced since.
 In the same spell the lab was `stalled` twice as the fault began, and `overloaded` four times as it ended. Those six are real, and of the kind of K52.
 
 ## The first runs at the check's own size
@@ -105,9 +105,52 @@ Both runs failed by the staging: its change lacked `based_on` in the first, and 
 
 **`.ci/rest` took 69 minutes in a simulation of its scheduler,** and 57 once the first upgrade ran among the other jobs and every timed probe had its length. It then leaves no set of cores idle.
 
-## The probes that CI leaves out
+## `.ci/rest` at 14b2d6fc
 
-**`.ci/rest` has not run as one command, nor on idle cores.** By its recorded costs it needs about an hour of 32 cores. Its probes ran twice without their controls, which have not run.
+It ran once, as one command, in 58 minutes on 32 cores. **It failed:** 761 of its 773 jobs gave their usual verdict. Builds and schedules ran beside it at the lowest priority, and shared its disk, so the machine was not idle.
+No check had a wrong, stale or revived hit, or lost a deposit, and each caught all its planted breaches. Every violation rests on timing. The late answers of frozen gateways (F31) are left out here.
+
+| Run | Seed | Faults | Answers | Limit | Result |
+|---|---|---|---|---|---|
+| Part 1 | 114255 | 112 | 299,098 | 1,331 to 1,157 | Passed |
+| Part 2 | 558552 | 91 | 460,855 | 1,730 to 1,308 | **Failed** by 25 slow or refused deposits in one spell ([W601](bugs/W601-withdrawals-starve-an-upload.md)) |
+| Part 3 | 974142 | 110 | 469,644 | 1,730 to 1,138 | **Failed** by two batches. A lab of three was `unproven` 2 s after the directory had its majority back. Its logs say nothing, and it looks like [K53](bugs/K52-healthy-labs-are-dropped.md) |
+| Part 4 | 50154 | 18 | 170,532 | 1,024 to 774 | **Failed** by 193 slow or refused changes (F1001, W600 and W601), and 7 far labs that were `deadline`, like F1371. The median change was as quick as at 5097b25a |
+| Part 5 | 256096 | 21 | 100,803 | 1,730 to 1,504 | Passed |
+| Part 6 | 739352 | 22 | 253,867 | 1,331 to 1,157 | **Failed** by 58 slow or refused deposits, at the same moment as part 2 (W601). All nine episodes met their goals |
+| `--replicates` | 208215 | 112 | 27,044 | | Passed as a short check, with 388 verdicts that rest on timing. They were not traced |
+| From the real 0.4.0 | 376988 | 46 | 15,743 | | Passed, with 17 of those. All 7,186 batches during it were good |
+| The same, `--mishaps` | 975946 | 26 | 7,722 | | Passed, with 22 |
+| The same, `--records` | 421008 | 48 | 53,840 | | Passed, with 152. 13,403 of 13,513 were good, which is 99.2% where 99 are required |
+| To the made-up level, `--mishaps` | 672429 | 25 | 6,999 | | Passed |
+
+Eight probes and controls did not give their usual verdict. The controls had never run in this release.
+
+| Job | What we found |
+|---|---|
+| `listing_deposits_stalls_lab`, not staged | **A regression since 5097b25a,** which is open as [W602](bugs/W602-mass-of-retirements-stalls-a-lab.md) |
+| `far_labs_are_late_after_a_blackout`, failed | Labs were missing for 4.7, 4.7 and 5.1 s, where 5 are allowed and the fix had measured 3.3. [F340](bugs/F340-far-labs-late-after-a-blackout.md) is open again |
+| `up_gives_up_on_a_lab_that_is_recording`, no verdict | It belongs to the open F741, and was ended at 400 s. It had taken 291 to 352 s. We did not trace that |
+| The control of `busy_lab_refuses_a_replacement`, not staged | Plain deposits got no receipt, in the very seconds of W601's spell. It was not run again |
+| The controls of W224, S7, Y1 and L32 | They had not followed a rule that changed on purpose. They are [mended](changed-tests.md#before-the-release-of-050), and each then passed its one run |
+
+**The product changed after this run,** by the fixes of W558 to W562, W573, W574 and W577. The checker read them, and found no fault. The six parts and the timed probes have not run on them.
+
+## The upgrade on the final code
+
+That is the code of 60a2f866. The runs had twelve labs and their folders in memory, and shared their cores with CI.
+
+| From the real 0.4.0 | Seed | Cores | Faults | Answers | Result |
+|---|---|---|---|---|---|
+| Plain | 8251 | 8 | 46 | 16,142 | Passed, with 24 verdicts that rest on timing. All 6,655 batches during it were good |
+| `--mishaps` | 8252 | 8 | 26 | 7,840 | Passed, with 18 of those |
+| `--records` | 8254 | 12 | 48 | 22,580 | Passed, with 26. All 6,909 were good |
+
+Most of those verdicts are deposits that got 503, as described above for labs with nodes of both releases. We read only the first of each kind. Each run also had a lone lab that was `behind` 5 to 10 times, which we did not trace.
+
+## The probes that CI leaves out, before that
+
+They had run twice on crowded cores, without their controls.
 
 | Pass | Commit | Cores | Result |
 |---|---|---|---|
@@ -117,8 +160,8 @@ Both runs failed by the staging: its change lacked `based_on` in the first, and 
 | Probe | What we found |
 |---|---|
 | `half_done_replacements_are_upgraded` | A real bug, W487, which is fixed |
-| `directory_restart_stops_a_lab_on_a_thin_line` | A real regression since 0.4.0. [S42](bugs/S42-directory-restart-stops-a-lab-on-a-thin-line.md) is open again |
-| `new_leader_forgets_clean_stops` | It fails now and then, also on 0.4.0. [K92](bugs/K92-new-leader-forgets-clean-stops.md) is open again |
+| `directory_restart_stops_a_lab_on_a_thin_line` | A real regression since 0.4.0, [S42](bugs/S42-directory-restart-stops-a-lab-on-a-thin-line.md), which has been fixed since |
+| `new_leader_forgets_clean_stops` | It fails now and then, also on 0.4.0. [K92](bugs/K92-new-leader-forgets-clean-stops.md) has been fixed since |
 | `old_mesh_is_upgraded`, `snapshot_stalls_directory_with_one_down`, `nodes_of_a_dropped_release_are_refused` | They had not followed a change, and are [mended](changed-tests.md#before-the-release-of-050) |
 | Two probes of old data, and one run of `old_mesh_is_upgraded` | Their earlier binaries had not been built yet |
 | `listing_deposits_stalls_lab` | Its control had a stall in the first pass, and again on cores of its own. It passed in the second |
@@ -137,4 +180,21 @@ So a probe that is left out of CI rots within days, and hid two real faults here
 | bdbabc41, which has the final code, from a fresh clone and without real data | Passed in 851 s. 20 probes were left out aloud |
 
 The command and the package were installed from CI's wheel and from a local git URL, and gave the same hits after the clone had been moved away. The README's demo ran in a clean clone.
-The wheel for glibc 2.28 was not built. Every flag and metric that 0.4.0 documents is still there, but its guides' examples were not run again. The audit and `switch-off-rules` did not run.
+Every flag and metric that 0.4.0 documents is still there. `switch-off-rules` did not run.
+
+## The guides of 0.4.0, the audit and the wheel
+
+All ran on crowded cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| 88 commands from 0.4.0's guides and API page, each at a mesh of 0.4.0 and at one of today | 5097b25a | Two exit codes differed. `policy block` of an unseen name exits with 3, as the changelog says. The other was the trial's fault: both meshes shared the state file of `follow`. A dozen steps failed on both releases, by the trial's inputs |
+| The same with those inputs mended, and the calls of the Python package's README | b84cea7e | Only `policy block` differed. No key of JSON is gone, and tables have their new columns last. The printed list of `lab deposits` has `month` before `name`. The steps for Prometheus, TLS, tmpfs and dlib files were not run |
+| Nine files of 0.4.0's Python tests, against today's package and command | 5097b25a | 119 passed, 2 were skipped and **3 failed**. Two deposit overlapping libraries, which needs the changelog's `--beside`. One patches a private method that this call no longer uses |
+| `cargo deny`: bans, licences and sources | b84cea7e | Passed |
+| `cargo deny`: advisories | | **It did not run,** since its database could not be reached |
+| The audit of removals, 62 cases | 5cfbfb30 | **15 failed,** each only by "the directory is back". The check was out of date, and is [mended](changed-tests.md#before-the-release-of-050). It was mended during the run, so the last 26 cases had the first of its two changes. The 15 then passed, one of them only after the second. Nothing that was removed came back. The rest of the audit has not run |
+| `scripts/build-wheels` for glibc 2.28, without link-time optimisation | fe27992d | It builds, and `.ci/wheel` passes. No system with that glibc has run it |
+| S42's probe | 5097b25a, with a trace | **Failed** |
+| The same | b84cea7e, 5cfbfb30 | Passed in all six runs |
+| K92's probe | 5097b25a, 5cfbfb30 | Passed in all three runs of each. With stops 4 s sooner, it **failed** three times before the fix, and passed three times after it |

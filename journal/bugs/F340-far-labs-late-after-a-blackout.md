@@ -40,6 +40,11 @@ Nodes could instead name the keys that they shut out, and only those would wait.
 `crates/directory/src/tests/recovering.rs` has the held calls, the tests in `probation.rs` the times, and `a_handshake_with_a_replica_overlaps_with_the_hearing_and_is_subject_to_it` the handshake.
 The probe now measures 3.3 s, and the short audit (`--seed 45 --rounds 0 --wan global`) 3.8 and 4.0 s. The probes of A1, F116 and F233 pass, and so does the episode `revocations` of the check.
 
+## Open again in 0.5.0
+
+At 14b2d6fc, on four cores of its own, the probe measured 4.7, 4.7 and 5.1 s, with labs `behind`. It had failed in two crowded runs before, and passed alone after each.
+We have not traced where the 1.4 s went, nor run 0.4.0 beside it.
+
 ## Cost
 
 After a recovery, labs stay with the leader until a call to it fails, so it answers most of their check-ins.

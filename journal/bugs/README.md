@@ -28,6 +28,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
 | W602 | [A lab that learns of half a million retirements at once is `stalled` for 10 s](W602-mass-of-retirements-stalls-a-lab.md) |
+| F340 | [Far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F1001 | [Across regions, healthy labs are slow to take deposits, or are `behind`](F1001-slow-deposits-and-behind-on-far-links.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
 | N14 | [A heavy load that comes in bursts is still refused long after a fault](N14-load-in-bursts-is-refused-after-a-fault.md) |
@@ -430,7 +431,6 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
 | F550 | [An overloaded lab was called `stalled` as one regional fell silent](F550-silent-regional-calls-overloaded-lab-stalled.md) |
-| F340 | [Far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F350 | [A retired deposit kept its hits while the gateways were cut off from the directory](F350-retired-deposit-keeps-its-hits.md) |
 | F351 | [A `policy trust` that was given up undid a later block](F351-late-trust-undoes-block.md) |
 | F352 | [After a restore, a gateway could rule a lab out for deposits that have receipts](F352-restore-hides-deposits-from-a-gateway.md) |
