@@ -116,6 +116,13 @@ The rate is as it was, one in 83,000, with two harder plans that gave six of the
 
 8,000 of `abandoned_histories_come` ran from seed 90,030,000, and 5,000 of two other plans. Two failed, and both fail at 14b2d6fc too. 90,030,221 erased a deposit with a receipt ([W577](bugs/W577-abandoned-disk-erases-a-revival.md), fixed). In 90,035,091 a lab stayed unconfirmed ([W578](bugs/W578-three-nodes-never-agree.md), open).
 
+## The third million, at 70b5b047
+
+That is the last change of the lab in 0.5.0. 1,015,000 schedules went round the fourteen plans: 317,000 from seed 90,100,000, 600,000 from 91,200,000, and 98,000 from 92,000,000. **Fourteen failed, and [are not traced](bugs/W651-failed-schedules-of-the-third-million.md).** Six are of the plan with abandoned histories.
+
+Three millions in a row have had 11, 12 and 14 failures, although some twenty faults were mended between them and two harder plans were added. Nearly each fix added a mark or a rule. So mending them one by one does not converge, at least not soon.
+We would next try to remove their common ground: a node whose disk is of a history that the lab has given up would bring files only, and no record, mark or context. We have not designed that.
+
 This runs 100,000 of each plan:
 
 ```sh
@@ -125,7 +132,9 @@ SEEDS=50000000..50100000 THREADS=3 KEEP_GOING=1 cargo test -p spectramesh-lab --
 
 ## The planted bugs
 
-`scripts/plant-bugs` has 89 bugs, and ran in parts. A plant in the lab takes 15 s on four cores, and one that needs the command takes many minutes. We cut each random run to its first 10,000 seeds, so a miss below might have been caught by the script's 300,000.
+**At 70b5b047, all 90 bugs of `scripts/plant-bugs` were planted, and all were caught.** It ran as two halves side by side, uncut, in about 35 minutes beside other work. The five seeds above 1,000 that caught one pass without it.
+
+Before that it had 89, and ran in parts. A plant in the lab takes 15 s on four cores, and one that needs the command takes many minutes. We cut each random run to its first 10,000 seeds, so a miss below might have been caught by the script's 300,000.
 
 | Code | Plants | Result |
 |---|---|---|

@@ -10,6 +10,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 |---|---|
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
 | W576 | [A replacement that comes back from an abandoned history misses a later correction](W576-returning-replacement-misses-a-correction.md) |
+| W651 | [Fourteen failed schedules of the third million are not traced](W651-failed-schedules-of-the-third-million.md) |
 | W578 | [A lab whose nodes come back with two histories can stay unconfirmed](W578-three-nodes-never-agree.md) |
 | W572 | [After a loss, a library can get a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
 | W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
@@ -23,7 +24,7 @@ Most causes of open bugs come from reading, so confirm each before you mend it. 
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
-| T2, T11, T14 | [Some faults were never tried, and a checker misses a planted bug](T2-some-faults-were-never-tried.md) |
+| T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
