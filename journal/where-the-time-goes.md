@@ -160,7 +160,7 @@ At a mean of 25 the worst gets 70,000 queries a second for its seven labs, which
 
 - **We expected 99% at a mean of 25.** Eight machines had carried a mean of 50 twenty minutes earlier, with 100% good, though one lost 34%. The worst of 256 is far worse than the worst of eight.
 - **We expected 7 µs a query.** Those eight took 6.6 to 9.2 at a mean of 200, with a floor of 0.26 and frames of about 1,200 queries. The full size took 13.7, and 8.6 to 13.7 on machines that lost under 2%.
-- **We allowed eight minutes for filling.** Half of the machines were done after 373 s, but nine were not when the load began, and a build gets only what searches leave. So in the first seven steps no batch at all was good, and we ran the steps again on the filled mesh. `journal/reports/third-full-size-unfilled.json` has those seven, with 800 batches of 200 among them: 81% were refused.
+- **We allowed eight minutes for filling.** Half of the machines were done after 373 s, but nine were not when the load began, and a build gets only what searches leave. So in the first seven steps no batch at all was good, and we ran the steps again on the filled mesh. `journal/reports/third-full-size-unfilled.json` has those seven, with 800 batches of 200 among them: 81% were refused. Their hits were not checked.
 - **We had not thought of the directory.** It [collapsed at that restart](directory-at-full-width.md).
 
 ### What stands in the way at full size
