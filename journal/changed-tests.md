@@ -912,3 +912,10 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The control of `replace_with_a_corrected_flag_replaces_nothing` | A withdrawn scan now needs `--revive`, which it gives. One of its two files is now refused for its ions, and must then have no hit. The other must be taken | **Weaker** by that file, which the probe itself no longer gets past either. Accepted by a second reader |
 | The control of `true_variants_of_minus_one_dalton_are_refuted` | It failed on 0.4.0 too, with the same 166 of 201. A shift of 14 often has explanations at several sites, and the guide calls such a row confident only if the ions prefer one. It now counts the rows with one site, of which 162 of 169 are confident | **Narrower,** with the same 90%. The filter was chosen after the failure. The probe itself is unchanged. Accepted by a second reader |
 | The control of `copy_of_an_unconfirmed_upload_doubles` | It waited for the failed upload to be searched, which is now set aside until a command asks for it. It waits for the lab's other deposit | The same assertion, and the probe itself is unchanged. Accepted by a second reader |
+
+## After 0.5.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| The runner's tests of the known issues | The README's list and the journal's index are now written, so the tests write them and then change one thing | They check the same disagreements, and what is written. No second reader yet |
+| `run_cases.py` | The probes of FI1 to FI11 import it, so its last lines run only when it is the program | The same cases and verdicts. No second reader yet |

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .known_issues import letters_of
+
 ROOT = Path(__file__).resolve().parents[2]
 PROBES = ROOT / "checks/probes"
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
@@ -46,7 +48,7 @@ class Probe:
         return bool(re.search(r'"control" (not )?in sys\.argv|\bCONTROL\b', self.path.read_text()))
 
     def goes_by(self) -> set[str]:
-        return {self.name, *self.bugs, *(bug[0] for bug in self.bugs)}
+        return {self.name, *self.bugs, *map(letters_of, self.bugs)}
 
 
 class Catalogue:

@@ -41,12 +41,15 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--share", type=share_of, default="1/1", metavar="N/M", help="only the Nth of M shares of all that, for one of M machines")
     parser.add_argument("--note-costs", action="store_true", help="write what each probe took to costs.toml")
     parser.add_argument("--check", action="store_true", help="only compare bugs.toml with the files, the known issues and the journal, and follow all imports")
-    parser.add_argument("--write-known-issues", action="store_true", help="only write the page of known issues from bugs.toml")
+    parser.add_argument("--write-known-issues", action="store_true", help="only write the known issues, the README's list of them and the journal's index")
     return parser.parse_args()
 
 
 def choose(probes: list[Probe], options: argparse.Namespace) -> list[Probe]:
-    words = set(options.words)
+    # Several testers may have found one bug, which bugs.toml has under one of their ids.
+    entry_of = {alias: page.bug for page in known_issues.pages_in(ROOT) for alias in page.ids}
+    named = {bug for probe in probes for bug in probe.bugs}
+    words = {word if word in named else entry_of.get(word, word) for word in options.words}
     if unknown := words.difference(*(probe.goes_by() for probe in probes)):
         sys.exit(f"No probe goes by {', '.join(sorted(unknown))}.")
     return [probe for probe in probes if (not words or probe.goes_by() & words) and (probe.is_expected_to_fail or not options.open)]
@@ -111,7 +114,7 @@ def check_jobs(extent: str | None) -> Iterator[Job]:
 def main() -> int | str:
     options, catalogue = parse(), Catalogue((PROBES / "bugs.toml").read_text())
     if options.write_known_issues:
-        known_issues.write_page(catalogue.bugs, ROOT)
+        known_issues.write(catalogue.bugs, ROOT)
         return 0
     if options.check:
         return "\n".join([*known_issues.disagreements(catalogue.bugs, ROOT), *catalogue.disagreements(), *broken_imports(ROOT / "checks")]) or 0

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
-INSTALLED = {"numpy", "pandas", "playwright", "spectramesh"}
+INSTALLED = {"cryptography", "numpy", "pandas", "playwright", "pyarrow", "spectramesh"}
 """By .ci/environment."""
 
 

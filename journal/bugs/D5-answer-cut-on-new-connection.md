@@ -1,5 +1,7 @@
 # D5: an answer on a new connection got 200 and half a body
 
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
 Found by the testers of 8bd944f.
 
 ## How it showed
@@ -88,3 +90,17 @@ The older test of round trips had 4,000 hits in 600 KB, which is now refused. It
 That was a mistake, which hid [X20](X20-slow-lab-gets-a-large-batch-refused.md). Since its fix, the test is as it was, and every batch counts on 10 Mbit/s.
 
 The cost falls only on answers beyond the room. A fast link's long answer is refused too, and the refused batch has spent its budget. A gateway's first default batch with long USIs can be refused if a lab stalls.
+
+## What is still open
+
+### How it shows
+
+**A slow link.** A long answer gets `200 OK` and a cut body below 10 Mbit/s. The page of promises calls it a known issue, and that page lacks it.
+
+### Cause
+
+`LINK_NANOS_PER_BYTE` in `crates/node/src/gateway/deadline.rs` assumes a rate.
+
+### Proposed fix
+
+Refuse, with `fits`, any answer beyond the socket's room unless the link has shown its rate.

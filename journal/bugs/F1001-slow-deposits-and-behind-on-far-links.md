@@ -48,3 +48,7 @@ Each lab is offered over five changes a second there. Some of the slow ones came
 
 Only those seeds show the labs that are `behind`. We restored five replicas three times among eight idle labs on `global`, and all 300 answers from 5 s after each start were complete.
 So were all 479, at every gateway, when each lab had also withdrawn two deposits out of order since the backup. It may need deposits to be under way.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Say in the commit's reply whose record it is, which saves three trips. Name retirements as a set, and bisect F340.

@@ -13,3 +13,7 @@ One full batch takes four times the delay that the cut aims at. [The journal](..
 ## Tests
 
 `the_thinnest_lines_carry_most_of_what_they_can`, in `search/tests/overload/congested_lines.rs`, is an expected failure. It has the first limit, three quarters of the line.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Scale both limits by a frame's time on the line.

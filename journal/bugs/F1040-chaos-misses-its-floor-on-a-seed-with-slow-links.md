@@ -49,3 +49,7 @@ An earlier try did not ask whether the twin reports any labs, and so failed `the
 Seed 9311 then had 85.1% good batches, in one run on busy cores. The cuts of labs and lines still begin at one delay and hold a stricter one. That may be why healthy labs are missing.
 
 [Later runs](../acceptance-without-the-directory.md#chaos-afterwards) have 81001 as another such seed, and an attempt that failed.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. End a cut when its line has been prompt.

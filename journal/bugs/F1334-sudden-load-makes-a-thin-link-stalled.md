@@ -11,3 +11,7 @@ We had the lab send heartbeats while a frame came in piece by piece. On busy cor
 ## Tests
 
 `checks/probes/coverage/sudden_load_makes_a_thin_link_stalled.py` is expected to fail, and its control to pass.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Scale both limits by a frame's time on the line.

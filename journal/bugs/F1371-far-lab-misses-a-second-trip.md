@@ -29,3 +29,7 @@ The check demands every healthy lab in every batch, and we have left that rule a
 
 Only seed 137001 shows it. We sent 25 batches a second to sixteen small labs on `global`, with a drill at every fourth. With 20 and with 200 spectra a batch, all 1,496 answers were complete.
 One more run of the latter had 42 that lacked a lab, but it shared its cores with another probe, so it proves nothing.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Send no guess to a lab that has no time for a repair.

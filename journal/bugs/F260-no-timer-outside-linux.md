@@ -1,5 +1,7 @@
 # F260: without a timer for its thread, a stopped gateway can answer late
 
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
 Found by a developer, while fixing another bug.
 
 This bug is fixed on Linux, for which alone releases are built. It is what the fix of [D13](D13-stopped-gateway-answers-late.md) left.
@@ -30,3 +32,7 @@ A gateway that is built for another system still only looks at the clock. These 
 | Refusing every answer that has no timer | No gateway, and so no `demo`, would work on those systems |
 
 The third is the one to try, with such a machine at hand. FreeBSD has Linux's kind of timer, and would need only its own id for the thread.
+
+## What is still open
+
+Outside Linux, an ordinary pause can make a gateway answer late. The proposed fix is to refuse to run a gateway without a timer on any system.

@@ -49,3 +49,7 @@ We have not traced where the 1.4 s went, nor run 0.4.0 beside it.
 
 After a recovery, labs stay with the leader until a call to it fails, so it answers most of their check-ins.
 The 2 s end up to a second sooner. A running node is in time as before. One that alone holds a revocation, and is down or cut off until that last second, no longer is.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Name retirements as a set, and bisect F340.

@@ -10,3 +10,7 @@ For F655, an independent tester of clients' records saw far labs missing 4 to 8 
 ## Tests
 
 There is none. The two stagings of a restore that [F1001](F1001-slow-deposits-and-behind-on-far-links.md) describes did not show F655 either. F657 showed in one run of three with 2,000 labs, and we have not tried to stage it.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Name retirements as a set, and bisect F340. Send no guess to a lab that has no time for a repair.

@@ -20,3 +20,7 @@ None has been tried. Generate fewer and larger deposits.
 `checks/probes/operating/up_gives_up_on_a_lab_that_is_recording.py` is expected to fail, since it waits only 300 s. `old_lab_restarts_slowly.py` and `restart_rereads_every_record.py` have the same 300 s to be staged, and come close to it.
 
 At 276d06fd the probe passed in its one run, after 352 s in all. Nothing was changed for it, and it is so close to its limit that the bug stays open.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Send and append only what is new.

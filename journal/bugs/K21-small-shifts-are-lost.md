@@ -1,6 +1,8 @@
 # K21: A small shift that few ions show passes for an isotope peak
 
-It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest is [an inherent limit](../../docs/reference/inherent-limits.md).
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
+It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest was taken for an inherent limit.
 
 An engine takes a deamidation for an isotope peak, and states no difference in mass. Unless three sharp peaks showed the shift, the plain peptide was saved. That always happened to an ion trap's spectra, and with `--skip-ion-check`.
 So it did to a disulfide, and to `K[170]` without a calculated mass.
@@ -48,3 +50,7 @@ Survey scans would decide more cases, and we do not read them. They cannot decid
 ## Tests
 
 `a_precise_run_tells_a_deamidation_from_an_isotope_peak_by_its_precursor` and `a_precursor_and_one_ion_show_a_deamidation_in_an_entry`, and on real runs `a_library_loses_most_of_its_hidden_deamidations_and_few_true_entries`, `a_runs_own_precision_finds_most_of_the_deamidations_that_its_ions_do_not` and `most_matches_whose_deamidation_was_not_reported_are_left_out`.
+
+## What is still open
+
+The doubt is inherent, and saving the plain peptide is a choice. The receipt could list such matches, or leave them out.

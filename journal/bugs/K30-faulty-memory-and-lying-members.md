@@ -1,6 +1,8 @@
-# K30, K39: Faulty memory, or a member that lies, can make an answer wrong
+# K30: Faulty memory can make an answer wrong
 
-They were found by reading. [The promises](../../docs/reference/promises.md) and [the privacy page](../../docs/reference/privacy.md) admit both. They are [an inherent limit](../../docs/reference/inherent-limits.md).
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
+They were found by reading. [The promises](../../docs/reference/promises.md) and [the privacy page](../../docs/reference/privacy.md) admit both. They were taken for an inherent limit.
 
 ## How it shows
 
@@ -13,3 +15,19 @@ Only the scrub checks the peaks in memory, and replies are not signed.
 ## Tests
 
 There is none, since both lie beyond the faults that the mesh is built to bear, so there is no promise for a test to hold it to.
+
+## What is still open
+
+### How it shows
+
+**Faulty memory.** A score can be wrong, or a hit be missed, for up to an hour.
+
+### Cause
+
+Only the scrub checks the peaks in memory.
+
+### Proposed fix
+
+Check the peaks of each hit that leaves, as its peptide already is. That ends the wrong scores, and not the missed hits.
+
+The forging aggregator has [a page of its own](K39-aggregator-can-forge-hits.md).

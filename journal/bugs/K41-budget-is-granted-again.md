@@ -1,6 +1,8 @@
 # K41: A daily budget is granted again after a cut or a lost disk
 
-It was found by reading, and the guide to access admits it. The loss of a data disk is fixed, and the rest is [an inherent limit](../../docs/reference/inherent-limits.md).
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
+It was found by reading, and the guide to access admits it. The loss of a data disk is fixed, and the rest was taken for an inherent limit.
 
 ## How it shows
 
@@ -25,3 +27,17 @@ A tester also once saw a declined batch charged, at a lab with a throttled node.
 ## Tests
 
 `a_lost_data_disk_gives_no_budget_back` shows the part that is fixed. `checks/probes/access/budget_is_granted_again.py` is expected to fail, and its control to pass.
+
+## What is still open
+
+### How it shows
+
+**One partition.** Each node of a lab grants a whole daily budget.
+
+### Cause
+
+No search waits for a peer.
+
+### Proposed fix
+
+Each node holds a share, and borrows the rest from peers that it reaches.

@@ -16,3 +16,7 @@ K43 and K47 have not been traced, and have no test, since nothing in those runs 
 
 There is none. For K48, we played the scene of `node_in_one_region_stops_often.py` with 16 stops, once with 10 batches of 50 spectra a second, and once with 40 of 100.
 All 819 answers covered the lab. F942 itself showed in under 1% of batches, so a longer run may be needed.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Judge by the kernel's time stamps, with the client on cores of its own. Check whether the hedges for overdue work have ended it.

@@ -13,3 +13,7 @@ Every batch needs every machine, and some get a third of their CPU from their ho
 ## Tests
 
 There is none, since it takes 2,048 cores to show, with `bench scale`.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. No small fix exists. It needs a cheaper query, or summaries that rule labs out, and a way around a slow machine.

@@ -22,3 +22,7 @@ One saturated machine still throttles all, and a short stop near the limit still
 ## Tests
 
 `search/tests/search/quota.rs` and `five_seconds_after_any_fault_a_load_is_refused_no_more_than_without_it` cover what is fixed. We have not staged the rest.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Shed only the late labs when most are idle.

@@ -14,3 +14,7 @@ The gateway cannot show such a lab's hits to be exact in the time that is left, 
 ## Tests
 
 There is none, since each needs a fault at one moment of a batch, and we have not staged them.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Stage both in the search's simulation first. Have a lab log why it refuses a pin.

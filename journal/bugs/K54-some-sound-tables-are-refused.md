@@ -10,3 +10,7 @@ It was recorded with [the dialects](../dialects.md) and [the ration of hits](../
 ## Tests
 
 `sound_tables_are_refused.py` and `lab_with_long_usis_is_rationed.py` are expected to fail.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Judge row names by all rows, and refuse such a batch with `fits`.

@@ -21,3 +21,7 @@ That needs a region in each seat, and nodes that are configured by hand have non
 ## Tests
 
 - `checks/probes/directory/power_cut_waits_for_one_lost_region.py`, which is expected to fail
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Save each removal in two regions, so that either may open.

@@ -18,3 +18,7 @@ It could be narrowed if a panel shrank only after a delay, and only once all who
 ## Tests
 
 The probe `orderly_shutdown_waits_for_its_last_nodes` is expected to fail, and its control to pass.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Shrink a panel only after a delay.

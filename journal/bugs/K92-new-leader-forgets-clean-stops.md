@@ -1,5 +1,7 @@
 # K92: A new leader forgot which keepers were stopped cleanly
 
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
 An independent tester of the keepers' fixes found it. It is a gap in [the fix of K81](K81-power-cut-waits-for-stopped-gateways.md).
 
 ## How it shows
@@ -35,3 +37,17 @@ A cut that takes a quarter of a panel of over six keepers now writes four panels
 - `a_new_leader_drops_keepers_that_stopped_before_its_time`, in `crates/directory/src/tests/keepers.rs`
 - `a_stop_keeps_its_seat_only_if_the_leader_has_heard_most_others`, in `crates/directory/src/replica/keepers/heard.rs`
 - The probe `new_leader_forgets_clean_stops`
+
+## What is still open
+
+### How it shows
+
+**Plain use.** After an orderly shutdown, nine of thirteen keepers cannot open the mesh, though they can after SIGKILL. Many stops in a leader's first 7 s do the same, which is not listed.
+
+### Cause
+
+Stopped keepers leave the panel at once.
+
+### Proposed fix
+
+Shrink a panel only after a delay.

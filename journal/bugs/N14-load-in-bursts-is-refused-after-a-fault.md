@@ -15,3 +15,7 @@ So each burst ends the calm, the quota stays small, and it refuses again. The st
 ## Tests
 
 `checks/probes/overload/load_in_bursts_is_refused_after_a_fault.py` is an expected failure. It passed three runs of three after the fix of [N13](N13-crowd-of-small-batches-is-never-refused.md), which does not touch this cause. We do not know why.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Judge the delay between bursts.

@@ -33,3 +33,7 @@ In one of 120 restarts of a replica, `status` still blamed a leaf, and we do not
 `a_node_is_not_heard_through_a_namesake` and `a_certified_node_that_the_replicas_have_forgotten_is_named` in `admin`.
 Five probes first showed the bugs, and bugs.toml lists them. The two parts of K45 have only their probes.
 The probe `status_names_the_faulty_node_alone` kills, pauses and cuts off a node of each kind.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Ask again before any node is blamed.

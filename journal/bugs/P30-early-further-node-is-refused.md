@@ -30,3 +30,7 @@ We called this an inherent limit, since the same command invites a second lab of
 
 `a_shared_contact_ties_no_early_node_to_its_lab` and `a_further_node_follows_a_first_invitation_that_was_written_again` in `cli/tests/operating/names.rs`, and the probe `early_further_node_is_refused`.
 The probe `further_node_follows_a_lost_invitation` is expected to fail, and its control to pass.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Ask which is meant.

@@ -20,3 +20,16 @@ It also lets a researcher map the lab's precursors free of charge, and more fine
 None shows it at will. Searches just after each of 100 deposits, and searches while the directory was paused, were not charged.
 `a_lookup_obeys_a_guarded_labs_budget_and_access_list` showed it when 16 copies ran on three cores, until it [allowed for what its setup had used](../changed-tests.md#the-fixes-that-came-with-level-16).
 Trusting the researcher during that search did not end the failures, and we do not know why.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. The lab judges by its own bins before it charges.
+
+## As the tester of suspected losses staged it
+
+- **Promise.** ACCESS-7, and `access.md`: a batch "costs nothing if the lab ... has no precursor in its windows."
+- **What happens.** Queries 25 to 50 ppm below a lab's only precursor have no candidate, and are charged. They touch its bin of 0.02 m/z. That is another way than the page's, which was not staged, and the listed fix would leave it.
+- **Fix.** Promise it for bins, since a finer rule would let a researcher map precursors free of charge. The probe must then follow that wording.
+- **Probe.** `lab_charges_for_a_window_without_a_precursor.py`
+
+[`lab_charges_for_a_window_without_a_precursor`](../../checks/probes/access/lab_charges_for_a_window_without_a_precursor.py) is expected to fail.

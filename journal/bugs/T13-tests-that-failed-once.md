@@ -16,3 +16,7 @@ It is open. A reader of the project's journal listed them.
 | Two tests of `custody/rewritten.rs` | They failed together once under heavy load, and their messages were lost. Over 50 repeats passed |
 
 `.ci/run` now keeps and prints the output of every failure. None of these can be made to fail at will, so there is no expected failure.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Trace K14's first, since it guards a removal.

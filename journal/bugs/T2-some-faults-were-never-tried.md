@@ -11,3 +11,7 @@ They are open, and are what is left of [the tests that were eased](T1-tests-were
 ## Tests
 
 There is none, since these are gaps in the tests. The weekly run of `scripts/plant-bugs` fails for as long as it misses a bug.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Begin with the power cut, on which promise 1 rests.

@@ -27,3 +27,7 @@ It needs every replica of 0.3.0 to have replayed the erased entries, and then a 
 ## Test
 
 The probe `one_bad_disk_stops_replicas_that_agreed` is expected to fail.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Write a snapshot and drop the old entries at the upgrade.

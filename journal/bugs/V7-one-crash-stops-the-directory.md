@@ -1,6 +1,8 @@
 # V7: One crash stops a directory of three that has a replica down
 
-It is fixed for a process that crashes. For a machine that crashes it is [an inherent limit](../../docs/reference/inherent-limits.md).
+**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+
+It is fixed for a process that crashes. For a machine that crashes it was taken for an inherent limit.
 
 ## How it showed
 
@@ -22,3 +24,17 @@ If only B's process has ended, its machine's memory tells the runs apart ([witne
 ## Tests
 
 The probe `one_crash_stops_the_directory` failed before the fix. `directory/tests/witnesses.rs` has old and empty disks, reboots and moves, and `random_faults.rs` now runs each seed with witnesses too.
+
+## What is still open
+
+### How it shows
+
+**Two ordinary faults.** With one replica of three down, a reboot of another stops the directory, although two are then up. After a power cut, one replica that does not return stops all searches. A replica that is stopped by hand before its reboot now waits too, which 0.4.0 did not.
+
+### Cause
+
+The witness lies in memory (`crates/directory/src/storage/volatile_witness.rs`).
+
+### Proposed fix
+
+Let a majority recover by itself in a new era, once the keepers have spoken. That is the restore which the mesh already bears.

@@ -9,3 +9,7 @@ We called this an inherent limit, since the backup has no secret that the thief 
 That changes every record's form on the wire and on disk, and has not been built.
 
 The test `an_earlier_backup_takes_no_revocation_that_a_revoked_replica_could_make` is expected to fail.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. The administrator or the lab signs each record.

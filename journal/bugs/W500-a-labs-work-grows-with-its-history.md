@@ -25,3 +25,7 @@ First, the digits came from a table, and packed marks and the set of retired dep
 ## What is left
 
 A change at a new lab costs 16 ms, so the cost still grows, about a third as fast. [That page](../work-for-each-change.md#what-still-grows) lists what is still linear.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Send and append only what is new.

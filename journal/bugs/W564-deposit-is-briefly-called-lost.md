@@ -7,3 +7,7 @@ Two nodes record two readings of one file, one before a restore and one after it
 The deposit has no receipt, and nothing is erased. The node fetches again a second later, which should end it. The schedule stops before that, so we have not seen it do so.
 
 A node should not say that it lacks a file whose record it has yet to hold against its log (`LabMachine::may_send`).
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Answer "not yet" until the file has been checked.

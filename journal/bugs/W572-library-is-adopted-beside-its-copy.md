@@ -17,3 +17,18 @@ The file could record that, which changes the log's format. Or the node could ho
 ## Tests
 
 The probes of F446 and W340 require today's behaviour for a plain upload. None sends the file by the command.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Delete `may_double`, and keep the lab `damaged` until the curator decides. Then no receipt is given up in silence.
+
+## As the tester of suspected losses staged it
+
+- **Promises.** BRIEF-3 and ASIDE-4.
+- **It takes** a restore, an accepted loss, a new export of the lost library, and a later backup of the lab.
+- **What happens.** Both files were sent by the command, and nobody said `--beside`. A `complete` answer has one scan in deposits 2 and 3, and `/healthz` gives 200.
+- **Cause.** `may_double` in `crates/lab/src/machine/rivals.rs`.
+- **Fix.** Hold it back, and keep the lab `damaged` until its curator decides. The probe accepts that.
+- **Probe.** `displaced_library_is_searched_beside_its_copy.py`
+
+[`displaced_library_is_searched_beside_its_copy`](../../checks/probes/storage/displaced_library_is_searched_beside_its_copy.py) is expected to fail.

@@ -23,3 +23,18 @@ The two ledgers show the later era, and their tips count that far, so this is no
 ## Tests
 
 Only those seeds.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. A node tells its peers its tip's count and era, and no earlier era wins without the operator.
+
+## As the tester of suspected losses staged it
+
+- **Promise.** SAVE-4, and "the mesh refuses rather than guesses".
+- **It takes** just what the page says. The two ledgers are cut before their last record.
+- **What happens.** Before anybody has accepted a loss, number 2 is the abandoned file, with no dispute. After the acceptance, the file with the receipt for 2 is deposit 3, which another receipt names. That other file is not searched.
+- **Cause.** `Claim::outranks` in `crates/lab/src/machine/quorum.rs`.
+- **Fix.** No record of an earlier era outranks one of a later era without the operator.
+- **Probe.** `abandoned_machine_takes_receipts_numbers.py`
+
+[`abandoned_machine_takes_receipts_numbers`](../../checks/probes/storage/abandoned_machine_takes_receipts_numbers.py) is expected to fail.

@@ -19,3 +19,18 @@ The directory and one tip have the correction, so this is no inherent limit. A n
 ## Tests
 
 Only those seeds.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. [Family 1](../review-of-0.5.md#families-with-one-cause). Until then, report that context as lost.
+
+## As the tester of suspected losses staged it
+
+- **Promise.** "No earlier or failed write undoes a confirmed correction, and neither does a replacement that is given no context."
+- **It takes** far less than the page says: no accepted loss, and no abandoned history. A lone lab's `data_dir` and the directory go back to before a replacement. The curator corrects deposit 1 while the lab is `damaged`, and then starts it "on a later copy of its `data_dir`", as `/healthz` advises.
+- **What happens.** `complete` answers find the run by the removed disease, and show it. `/healthz` gives 200. It is H14's scene with a replacement.
+- **Cause.** `inherits_from` in `crates/lab/src/machine/chains/takeover.rs`.
+- **Fix.** Refuse a correction of a deposit whose removal the lab knows to be lost, until that is mended or accepted. That ends this scene. For the rest, pass the predecessor's later version on.
+- **Probe.** `returning_replacement_misses_a_correction.py`
+
+[`returning_replacement_misses_a_correction`](../../checks/probes/storage/returning_replacement_misses_a_correction.py) is expected to fail.

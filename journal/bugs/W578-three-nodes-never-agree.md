@@ -13,3 +13,7 @@ It is traced only in part. One of the two nodes reads the directory and rewrites
 ## Tests
 
 Only that seed.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Give every pass a deadline, and see [family 1](../review-of-0.5.md#families-with-one-cause).

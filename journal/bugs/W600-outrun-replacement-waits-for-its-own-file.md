@@ -18,3 +18,7 @@ A closed link should show sooner that no such record can commit. We did not shor
 ## Tests
 
 There is none, since it needs a race. The promise check reports it as LIV-1, "a healthy lab failed or held up a deposit".
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. A closed link that the directory has confirmed ends the wait.

@@ -16,3 +16,7 @@ Withdrawals do not give way meanwhile. So once a try takes longer than the gap b
 ## Tests
 
 There is none. The promise check reports it as LIV-1, "a healthy lab failed or held up a deposit".
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Withdrawals give way to an upload that has lost once.

@@ -15,3 +15,7 @@ We have not measured whether a later start stalls too.
 ## Tests
 
 The probe of E7 and W100 ends as not staged, so nothing now shows that a long list leaves searches alone.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Do that work in slices, or on another thread.

@@ -27,3 +27,7 @@ We looked only at the first. After two restores of a lab's disks, a withdrawal w
 ## Tests
 
 Only those seeds: `SEEDS=N TRACE=1 cargo test -p spectramesh-lab --test simulation FILTER -- --nocapture`.
+
+## Proposed fix
+
+A review of 0.5.0 proposed this, and has not tried it. Trace each seed at 70b5b047, and save it as a scene before any change moves it. Then build the redesign of [family 1](../review-of-0.5.md#families-with-one-cause), and not one more mark for each seed. As for the losses. Confirm a withdrawal only when the directory has every reading of the run as withdrawn. As for the next row. Give every pass a deadline, and see [family 1](../review-of-0.5.md#families-with-one-cause).

@@ -1,7 +1,7 @@
 """formats.md and context.md: a file gives the right entries and the right context, or a message that names the cause.
 
 Runs the cases of testdata/file-cases on a small mesh, and then their twins on another. Names of cases as arguments choose some, and
-`control` runs only the twins. The cases that open.txt lists are expected to fail.
+`control` runs only the twins. The cases that open.txt lists are expected to fail. Those in a folder with a bug's id are run by that bug's own probe.
 
 Each case is a folder with its input files and a `case.json`. Its `arguments` are run in a copy of that folder,
 after the deposit in `before`, if there is one. The command must succeed, and meet all that `right` has:
@@ -150,7 +150,12 @@ def failures(folders, is_twin):
     return failed
 
 
-names = set(sys.argv[1:]) - {"control"}
-chosen = [file.parent for file in sorted(CASES.glob("*/case.json")) if not names or file.parent.name in names]
-need("there are such cases", chosen)
-sys.exit(sum(failures(chosen, is_twin) for is_twin in ([True] if "control" in sys.argv else [False, True])) > 0)
+def cases_in(folder, names=()):
+    chosen = [file.parent for file in sorted(folder.glob("*/case.json")) if not names or file.parent.name in names]
+    need("there are such cases", chosen)
+    return chosen
+
+
+if __name__ == "__main__":
+    chosen = cases_in(CASES, set(sys.argv[1:]) - {"control"})
+    sys.exit(sum(failures(chosen, is_twin) for is_twin in ([True] if "control" in sys.argv else [False, True])) > 0)

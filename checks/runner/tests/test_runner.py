@@ -13,7 +13,7 @@ from unittest.mock import patch
 from checks.runner import known_issues, rust_tests
 from checks.runner.catalogue import Catalogue
 from checks.runner.ci import summary
-from checks.runner.command import control_of, runs_of
+from checks.runner.command import choose, control_of, runs_of
 from checks.runner.job import Job, Kind, Launcher, Outcome, can_run_apart
 from checks.runner.report import excerpt
 from checks.runner.schedule import PLACES_PER_SET as SET
@@ -158,39 +158,69 @@ class Choosing(unittest.TestCase):
         self.assertEqual(runs(ci=True, rest=False, controls=False), [(controlled, False)])
         self.assertEqual(runs(ci=False, rest=True, controls=True), [(slow, False), (controlled, True)])
 
+    def test_an_id_chooses_only_its_own_bug_and_letters_only_theirs(self):
+        text = "".join(f'{bug} = {{ probes = ["of_{bug}"] }}\n' for bug in ("C1", "CO1", "CO10")) + "[earlier]\n[timed]"
+        chosen = lambda word: [probe.bugs[0] for probe in choose(Catalogue(text).probes(), Namespace(words=[word], open=False))]
+        # The page of CO1 stands for SU8 too.
+        self.assertEqual([chosen(word) for word in ("CO1", "CO", "C", "SU8")], [["CO1"], ["CO1", "CO10"], ["C1"], ["CO1"]])
+
 
 class KnownIssues(unittest.TestCase):
-    PAGE = "K1-it.md"
-    ROW = f"| K1, K2 | [It breaks]({PAGE}) |\n"
-    LINE = f"\n## Size\n\n- It breaks. ([K1, K2](../../journal/bugs/{PAGE}))\n"
+    PAGES = "journal/bugs"
+    OPEN = {"open": True, "harm": "size", "symptom": "It breaks.", "probes": ["it"]}
 
-    def count(self, line=LINE, row=ROW, proof="", readme="", **entry):
-        with tempfile.TemporaryDirectory() as scratch:
-            (pages := Path(scratch, "journal/bugs")).mkdir(parents=True)
-            (pages / self.PAGE).touch()
-            (pages / "README.md").write_text(f"\n## Open\n{row}\n## Fixed\n| A1 | [It broke](A1-it.md) |\n")
-            (limits := Path(scratch, known_issues.LIMITS)).parent.mkdir(parents=True)
-            limits.write_text(proof)
-            Path(scratch, known_issues.PAGE).write_text(known_issues.HEAD + line)
-            Path(scratch, "README.md").write_text(f"It breaks. {readme}")
-            bug = {"open": True, "harm": "size", "symptom": "It breaks.", "probes": ["it"]} | entry
-            return len([*known_issues.disagreements({"K1": bug}, Path(scratch))])
+    def setUp(self):
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.put("README.md", "It breaks.\n")
+        self.put(known_issues.LIMITS, "")
+        self.put(f"{self.PAGES}/CO1-it.md", "# CO1, K2: It breaks: badly\n")
+
+    def put(self, file, text):
+        (self.root / file).parent.mkdir(parents=True, exist_ok=True)
+        (self.root / file).write_text(text)
+
+    def read(self, file):
+        return (self.root / file).read_text()
+
+    def count(self, **bugs):
+        return len([*known_issues.disagreements(bugs, self.root)])
+
+    def count_once_written(self, **bugs):
+        known_issues.write(bugs, self.root)
+        return self.count(**bugs)
 
     def test_the_three_lists_must_agree_on_every_id(self):
-        self.assertEqual(self.count(), 0)
-        changes = [{"line": ""}, {"row": ""}, {"line": "", "row": ""}, {"line": self.LINE.replace(", K2", "")}, {"open": False}]
-        for change in [*changes, {"symptom": "It bends."}, {"line": "", "harm": "unheard of"}]:
-            self.assertTrue(self.count(**change), change)
+        self.assertEqual(self.count_once_written(CO1=self.OPEN), 0)
+        self.assertIn(f"## Size\n\n- It breaks. ([CO1, K2](../../{self.PAGES}/CO1-it.md))\n", self.read(known_issues.PAGE))
+        self.assertIn("| CO1, K2 | [It breaks: badly](CO1-it.md) |", self.read(known_issues.INDEX).partition("## Inherent limits")[0])
+        for changed in (self.OPEN | {"symptom": "It bends."}, {"probes": ["it"]}):
+            self.assertTrue(self.count(CO1=changed), changed)
+        self.put(f"{self.PAGES}/CO1-it.md", "# CO1: It breaks: badly\n")
+        self.assertEqual(self.count(CO1=self.OPEN), 2)
+
+    def test_writing_hides_no_bug(self):
+        for change in ({"harm": "unheard of"}, {"symptom": ""}, {"open": False}):
+            self.assertEqual(self.count_once_written(CO1=self.OPEN | change), 1, change)
+        self.assertEqual(self.count_once_written(CO10=self.OPEN), 1)
+        self.put(f"{self.PAGES}/CO10-it.md", "# CO1: It has another's id\n")
+        self.assertEqual(self.count_once_written(CO10=self.OPEN), 1)
 
     def test_the_readme_names_each_bug_that_loses_data_and_no_fixed_one(self):
-        grave = {"harm": "data", "line": self.LINE.replace("Size", known_issues.HARMS["data"])}
-        self.assertEqual([self.count(**grave), self.count(**grave, readme=f"[K1](journal/bugs/{self.PAGE})")], [1, 0])
-        self.assertEqual(self.count(line="", row="", open=False, readme=f"[K1](journal/bugs/{self.PAGE})"), 1)
+        grave, link = self.OPEN | {"harm": "data"}, f"({self.PAGES}/CO1-it.md)"
+        for entry, is_named in ((grave, True), (self.OPEN, False), (grave, True), ({"probes": ["it"]}, False)):
+            self.assertEqual(self.count_once_written(CO1=entry), 0)
+            self.assertEqual(self.read("README.md").count(link), is_named)
+            self.assertTrue(self.read("README.md").startswith("It breaks.\n"))
+        self.assertIn("CO1-it.md", self.read(known_issues.INDEX).partition("## Fixed")[2])
+        known_issues.write({"CO1": grave}, self.root)
+        self.put("README.md", "It breaks.\n")
+        self.assertEqual(self.count(CO1=grave), 1)
 
     def test_a_limit_needs_its_proof(self):
-        limit = {"line": "", "row": "", "open": False, "limit": True}
-        self.assertEqual([self.count(**limit), self.count(**limit, proof=f"(../../journal/bugs/{self.PAGE})")], [1, 0])
+        self.assertEqual(self.count_once_written(CO1={"limit": True}), 1)
+        self.put(known_issues.LIMITS, f"(../../{self.PAGES}/CO1-it.md)")
+        self.assertEqual(self.count(CO1={"limit": True}), 0)
 
     def test_an_open_bug_needs_a_test_that_exists_or_a_reason(self):
         ways = [{}, {"tests": ["README.md: gone"]}, {"tests": ["README.md: breaks"]}, {"untested": "why"}]
-        self.assertEqual([self.count(probes=[], **way) for way in ways], [1, 1, 0, 0])
+        self.assertEqual([self.count_once_written(CO1=self.OPEN | {"probes": []} | way) for way in ways], [1, 1, 0, 0])

@@ -1,0 +1,9 @@
+"""formats.md: a file gives the right result, or a message that names the cause.
+
+In a merged MGF, a USI names the run that the spectrum's title names.
+The control runs the twins of these cases."""
+import sys
+
+from checks.probes.readers.run_cases import CASES, cases_in, failures
+
+sys.exit(failures(cases_in(CASES / "FI4"), is_twin="control" in sys.argv) > 0)

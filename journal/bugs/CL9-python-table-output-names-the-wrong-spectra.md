@@ -1,0 +1,16 @@
+# CL9: Python's `identify(table, output=...)` writes an SSL and an mzTab that point to other spectra of the run's file
+
+It is open. Found in 0.5.0 by the tester of the clients.
+
+## How it shows, and why
+
+- **Promise.** python/README.md: a study may be "a table with the column `file`", and "`output` gets the command's files". `results.ssl` is what "Skyline builds a library" from.
+- **It takes** plain use: a table whose `file` names the real run, and which is not exactly that file's spectra in order, as after any filter, or for an mzML with MS1 scans.
+- **What happens.** All 200 rows of `results.ssl` and `results.mztab` name the real file with `index=N`, where N is the place in the *table*. The row's own `id` (`scan=201`) is ignored. Skyline would put each peptide on another spectrum.
+- **Cause.** `Run::push` in `python/native/run.rs` makes up `Format::Mgf`, `native_id: index=PLACE` and `position`, and `Study::new` takes the table's `file` for a path.
+- **A sound fix.** Use an `id` that is a native id. Where a spectrum's place in its file is not known, write no reference into that file.
+- **Probe.** `python_table_output_names_the_wrong_spectra.py` (needs pandas and the package)
+
+## Tests
+
+[`python_table_output_names_the_wrong_spectra`](../../checks/probes/clients/python_table_output_names_the_wrong_spectra.py) is expected to fail.

@@ -1,0 +1,28 @@
+# LI5: Look-ups over a wide mesh take a gateway's memory without bound
+
+It is open. Found in 0.5.0 by the tester of the limits.
+
+## How it shows, and why
+
+- **Promise.** `limits.md`: "One researcher may hold 128 MiB, and all researchers together 384 MiB", and one researcher "can have 16 under way" of 2,000 sequences. No node ends by itself (LIV-6). An answer comes by the deadline, or is refused outright.
+- **It takes** no fault. 500 labs, a quarter of the target's, hold the same 2,000 common peptides, and somebody looks those up.
+- **What happens.**
+
+  | Load | Result |
+  |---|---|
+  | One `spectramesh lookup --fasta` | The gateway peaks at 491 MiB, and idles at 37 |
+  | One researcher, 4 at once | The gateway grows by 591 and 611 MiB |
+  | Four researchers, one each, and `ulimit -d` of 1 GiB | **The gateway dies** within seconds, in both runs |
+  | One researcher, 16 at once, with a deadline of 5 s | It grows by 781 MiB. None of 30 is answered, and a refusal comes after **19.6 s** |
+  | Control: 25 of the labs | 66 MiB, and 128 answers within 0.4 s |
+
+  With 1,000 labs on `global`, refusals for a deadline of 10 s came after up to 18 s.
+- **Cause.** `labs_by_sequence` (`crates/node/src/gateway/lookup_endpoints.rs`) builds a `LabCount` with a `BTreeMap` of its own for every sequence and lab, some 350 bytes for a form of 13. Its `room` counts only the peptides' letters.
+  Neither those rows, nor the labs' counts that wait, nor the JSON while it is written, are claimed from the researcher's share. `Turns::go_on` (`turns.rs`) takes no shared turn, so any number of researchers write at once.
+  It has no deadline either, so each answer is first written in full, for a second or two, and then thrown away as late or too long. Sightings go the same way (`sightings_endpoint.rs`).
+- **A sound fix.** Work out the answer's size from the counts, and claim it, or refuse with `fits`, before any row is built. Write the JSON straight from the counts. Let `go_on` take a shared turn, and end at the deadline.
+- **Probe.** `wide_lookups_swell_a_gateway.py`, also with `capped` and `many`.
+
+## Tests
+
+[`wide_lookups_swell_a_gateway`](../../checks/probes/floods/wide_lookups_swell_a_gateway.py) is expected to fail.

@@ -1,0 +1,17 @@
+# PG11: A token that is changed during a restore searches the earlier user's file
+
+It is open. Found in 0.5.0 by a trial in a browser.
+
+## How it shows, and why
+
+Steps: finish a search of a 90 MB file, and reload. While "Reading …" shows, enter another researcher's token.
+
+Expected: the restore ends, and nothing is searched until somebody asks.
+
+Got: the whole file is searched afresh under the second token, with no click. None of the first token's answers is shown.
+
+It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight labs. Data files are named from `SPECTRAMESH_DATA`.
+
+## Tests
+
+There is none yet: it was seen by hand in a browser, and no test is written yet.

@@ -1,0 +1,17 @@
+# PG12: A copy of a tab deletes the first tab's saved result
+
+It is open. Found in 0.5.0 by a trial in a browser.
+
+## How it shows, and why
+
+Steps: finish a search. Open a copy of the tab, search another file there, and reload the first tab.
+
+Expected: the first tab's result comes back.
+
+Got: "Choose … again to see its result". The copy has deleted the saved run that both shared.
+
+It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight labs. Data files are named from `SPECTRAMESH_DATA`.
+
+## Tests
+
+There is none yet: it was seen by hand in a browser, and no test is written yet.

@@ -1,0 +1,24 @@
+# PG5: A mistake, or a failed repeat, still destroys a finished result
+
+It is open. Found in 0.5.0 by a trial in a browser.
+
+## How it shows, and why
+
+Steps: finish a search, and then do one of these.
+
+1. Under *Settings*, type 20 into *Fragments ±*, leave its unit at m/z, and click *Search again*. That is the usual slip for 20 ppm.
+2. Stop the gateway, and click *Search again*.
+3. Paste peaks, forget the precursor, and click *Search*.
+
+Expected: an error beside the old result. The changelog says "A mistake in the settings, or a failed repeat, no longer clears it."
+
+Got: the result and its saved copy are gone, and a reload shows an empty page. The first two leave "Stopped: 0 of N searched". The run must be searched and paid for again.
+The first case's message is "fragment_da must be from 0.0 to 1.0, not 20.0", which names no field of the form.
+
+Cause: `checkBeforeClearing` checks only the form's own limits and the filter, and `searchPasted` forgets the run before it reads the peaks.
+
+It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight labs. Data files are named from `SPECTRAMESH_DATA`.
+
+## Tests
+
+There is none yet: it was seen by hand in a browser, and no test is written yet.
