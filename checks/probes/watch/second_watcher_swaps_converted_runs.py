@@ -16,6 +16,8 @@ from checks.harness.users import listed, start_watch
 from checks.harness.verdict import until, within
 from checks.probes.kits.unidentified_runs import write_run
 
+# A shell makes a job in the background ignore Ctrl-C, and the watchers would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 CONTROL = "control" in sys.argv
 SCANS = {"patient9": range(901, 941), "blank1": range(101, 141)}
 # Like msconvert, it writes as it reads. The files in GATES stand for the time that it takes.
