@@ -13,7 +13,7 @@ from .imports import broken_imports
 from .job import Job, Kind
 from .schedule import PLACES_PER_SET
 
-LAST_RELEASE = "bdb559a3"
+LAST_RELEASE = "98e6fd32"
 # These only end a job that hangs. A build must also suit a machine with two cores.
 PROBE_LIMIT_S, CHECK_LIMIT_S, BUILD_LIMIT_S = 400, 1800, 4 * 3600
 CHECK_PARTS = {1: [], 2: ["--replicas", "5"], 3: ["--tls"], 4: [], 5: [], 6: []}

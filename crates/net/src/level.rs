@@ -27,15 +27,18 @@ impl Default for Level {
 impl Level {
     /// That of release 0.3, and of every disk from then or before. No node serves at it any more.
     pub const FIRST: u16 = 15;
-    /// That of release 0.4.
+    /// That of release 0.4. No node serves at it any more.
     pub const SECOND: u16 = 16;
     /// That of release 0.5.
     pub const THIRD: u16 = 17;
+    /// That of release 0.6.
+    pub const FOURTH: u16 = 18;
 
-    /// What to tell an operator whose mesh serves at the first level.
-    pub const DROPPED: &str = "the mesh is at level 15, which this release has dropped. Run \
-                               `spectramesh admin raise-level` while its nodes run 0.4.0, and upgrade \
-                               them after that. Or stop all replicas, and start them with this release";
+    /// What to tell an operator whose mesh serves at a level that this release lacks.
+    pub const DROPPED: &str = "the mesh is below level 17, and this release has dropped the earlier \
+                               levels. Run `spectramesh admin raise-level` while its nodes run 0.5.0, \
+                               and upgrade them after that. Or stop all replicas, and start them with \
+                               this release";
 
     /// The highest that the mesh is known to have reached. It may be beyond this release.
     pub fn heard(&self) -> u16 {

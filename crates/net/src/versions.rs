@@ -18,7 +18,7 @@ pub struct WireVersions {
 impl WireVersions {
     /// Raise `newest` when a release changes any message or file. `oldest` is the newest of the
     /// release before, since a lab may lag by one release.
-    pub const SPOKEN: WireVersions = WireVersions { oldest: 16, newest: 17 };
+    pub const SPOKEN: WireVersions = WireVersions { oldest: 17, newest: 18 };
 }
 
 impl fmt::Display for WireVersions {

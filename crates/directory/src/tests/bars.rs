@@ -50,7 +50,7 @@ async fn the_bars_of_one_era_do_not_pass_for_those_of_another() {
 
 #[tokio::test]
 async fn replicas_of_both_releases_take_all_bars_and_give_just_those_that_begin_alike() {
-    for level in [net::Level::SECOND, net::Level::THIRD] {
+    for level in [net::WireVersions::SPOKEN.oldest, net::WireVersions::SPOKEN.newest] {
         let cluster = Cluster::of_levels(level, vec![level], 1000).await;
         let lab = member_of(&cluster, cluster.lab(0)).await;
         let mut all = digests(0..7500);

@@ -339,13 +339,11 @@ pub async fn settled<T, F: Future<Output = Result<T, DirectoryError>>>(
     }
 }
 
-/// The same node, in a release that supports levels up to `newest`. The first level stands for 0.4.0,
-/// the last release that has it.
+/// The same node, in a release that supports levels up to `newest`. A dropped level stands for a release
+/// that has it, and can still be reached.
 pub fn with_newest(newest: u16, endpoint: &Endpoint) -> Endpoint {
-    let versions = match newest {
-        net::Level::FIRST => net::WireVersions { oldest: newest, newest: net::Level::SECOND },
-        _ => net::WireVersions { newest, ..net::WireVersions::SPOKEN },
-    };
+    let oldest = net::WireVersions::SPOKEN.oldest;
+    let versions = net::WireVersions { oldest: newest.min(oldest), newest: newest.max(oldest) };
     Endpoint::speaking(versions, endpoint.config()).unwrap()
 }
 

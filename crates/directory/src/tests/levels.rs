@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use net::{Endpoint, Identity, Level, Role};
+use net::{Endpoint, Identity, Level, Role, WireVersions};
 use tempfile::TempDir;
 
 use super::cluster::*;
 use crate::*;
 
-const OLD: u16 = Level::SECOND;
+const OLD: u16 = WireVersions::SPOKEN.oldest;
+const DROPPED: [u16; 2] = [Level::FIRST, Level::SECOND];
 const NEW: u16 = OLD + 1;
 
 async fn upgrade(cluster: &mut Cluster, slot: usize, newest: u16) {
@@ -101,23 +102,27 @@ async fn a_gateway_that_is_too_old_hears_so_and_reads_nothing() {
 }
 
 #[tokio::test]
-async fn a_disk_of_the_first_level_is_raised_before_its_era_ends() {
-    let mut cluster = Cluster::of_levels(Level::FIRST, vec![Level::FIRST; 3], 1000).await;
-    let lab = cluster.lab(0);
-    cluster.newest = vec![NEW; 3];
-    cluster.restart(&[(0, None), (1, None), (2, None)]).await;
-    let admin = cluster.admin();
-    assert_eq!(persist(|| admin.roster()).await.level, OLD);
-    assert_eq!(persist(|| lab.numbers_in_doubt()).await, Some(1..1));
+async fn a_disk_of_a_dropped_level_is_raised_before_its_era_ends() {
+    for level in DROPPED {
+        let mut cluster = Cluster::of_levels(level, vec![level; 3], 1000).await;
+        let lab = cluster.lab(0);
+        cluster.newest = vec![NEW; 3];
+        cluster.restart(&[(0, None), (1, None), (2, None)]).await;
+        let admin = cluster.admin();
+        assert_eq!(persist(|| admin.roster()).await.level, OLD);
+        assert_eq!(persist(|| lab.numbers_in_doubt()).await, Some(1..1));
+    }
 }
 
 #[tokio::test]
 async fn members_find_that_a_mesh_serves_at_a_dropped_level() {
-    let cluster = Cluster::of_levels(Level::FIRST, vec![Level::FIRST], 1000).await;
-    let (admin, lab) = (cluster.admin(), cluster.endpoint(&lab_identity(0)));
-    let refusal = settled(|| admin.roster()).await.unwrap_err().to_string();
-    assert!(refusal.contains("admin raise-level"), "{refusal}");
-    let _kept = keep_checking_in(&cluster, &lab);
-    let found = tokio::time::timeout(Duration::from_secs(60), lab.level().found_dropped());
-    found.await.unwrap();
+    for level in DROPPED {
+        let cluster = Cluster::of_levels(level, vec![level], 1000).await;
+        let (admin, lab) = (cluster.admin(), cluster.endpoint(&lab_identity(0)));
+        let refusal = settled(|| admin.roster()).await.unwrap_err().to_string();
+        assert!(refusal.contains("admin raise-level"), "{refusal}");
+        let _kept = keep_checking_in(&cluster, &lab);
+        let found = tokio::time::timeout(Duration::from_secs(60), lab.level().found_dropped());
+        found.await.unwrap();
+    }
 }
