@@ -43,7 +43,8 @@ class Contexts:
     def __init__(self, h):
         self.oracle, self.corrections = h.oracle, defaultdict(list)
         for each in sorted(h.of("correction"), key=lambda each: each["began"]):
-            self.corrections[each["lab"], each["number"]].append(each)
+            if each["seen_at"] and each["status"] != 412:  # The others were never sent, or must change nothing.
+                self.corrections[each["lab"], each["number"]].append(each)
         self.first = {}
         for deposit, name in sorted(h.names.items()):
             self.first[deposit] = self.at_replacement(h, name) if name in h.replacements.old else [context_of(name)]

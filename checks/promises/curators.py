@@ -15,7 +15,17 @@ from .steady_size import Scale
 from .wire import Record, call
 
 UNDER_WAY = 6  # For each of a lab's two curators. A lab takes 32 uploads at once.
+CONTEXT_VERSION = "SpectraMesh-Context-Version"
 REPLACING = 0.12  # Replacements come on top of the other operations, at this share of their rate.
+
+
+def seen_at(reading):
+    """When the context's version was read, if that succeeded."""
+    return reading["began"] if reading and reading["status"] == 412 and "present" in reading["body"] else None
+
+
+def version_header(reading):
+    return {CONTEXT_VERSION: reading["body"]["present"]["context_version"]} if seen_at(reading) else {}
 
 
 class Curator:
@@ -29,14 +39,22 @@ class Curator:
         self.waiting.remove(node)
         return {"lab": lab, "node": node, **outcome}
 
-    def send(self, lab, node, name, why, timeout=60, **options):
+    def send(self, lab, node, name, why, timeout=60, seen=None, **options):
+        """`seen` is the outcome of `read_context` for the deposit that it replaces."""
         body = data.deposit_bytes(name)
         query = urlencode({"name": name, **options, **({"unidentified": "keep"} if len(data.unidentified(name)) else {}), **(context_of(name) if self.layout["has_contexts"] else {})})
-        outcome = self.at(lab, node, "POST", f"/v1/deposits?{query}" + "&skip_invalid=true" * (data.flaw(name) == "skip"), body, timeout=timeout)
+        outcome = self.at(lab, node, "POST", f"/v1/deposits?{query}" + "&skip_invalid=true" * (data.flaw(name) == "skip"), body, timeout=timeout, headers=version_header(seen))
         if isinstance(outcome["body"], dict):
             outcome["body"].pop("warnings", None)
-        self.record.note("deposit", name=name, why=why, timeout=timeout, replaces=options.get("replace"), **outcome)
+        self.record.note("deposit", name=name, why=why, timeout=timeout, replaces=options.get("replace"), seen_at=seen_at(seen), **outcome)
         return outcome
+
+    def put_context(self, lab, node, receipt, context, headers):
+        return self.at(lab, node, "PUT", f"/v1/deposits/{receipt['deposit']}/context", json.dumps(context), headers={"If-Match": f'"{receipt["digest"]}"', **headers})
+
+    def read_context(self, lab, node, receipt):
+        """A version that no context has gets 412 with the present one, which costs less than the whole list."""
+        return self.put_context(lab, node, receipt, {}, {CONTEXT_VERSION: "none"})
 
     def withdrawal(self, lab, node, name, receipt, why="withdraw"):
         digest = receipt["digest"] if why == "withdraw" else "0" * 64
@@ -142,8 +160,10 @@ class Worker(Curator):
             thread.join()
 
     def correction(self, node, name, receipt, context):
-        outcome = self.at(self.lab, node, "PUT", f"/v1/deposits/{receipt['deposit']}/context", json.dumps(context), headers={"If-Match": f'"{receipt["digest"]}"'})
-        self.record.note("correction", name=name, number=receipt["deposit"], context=context, **outcome)
+        """If the version cannot be read, that is the outcome."""
+        seen = self.read_context(self.lab, node, receipt)
+        outcome = self.put_context(self.lab, node, receipt, context, version_header(seen)) if seen_at(seen) else seen
+        self.record.note("correction", name=name, number=receipt["deposit"], context=context, seen_at=seen_at(seen), **outcome)
 
     def correct_once(self, name, receipt):
         """One at a time, at any node. One that fails is not repeated."""

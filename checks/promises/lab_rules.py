@@ -52,6 +52,13 @@ def may_be_overtaken(h, change):
                and STRICTEST_FIRST.index(other["asked"]) < STRICTEST_FIRST.index(change["asked"]) for other in h.policies[lab, change["researcher"]])
 
 
+def may_miss_a_correction(h, each):
+    """Whether another correction of its run may have taken effect since this request's sender read the context, or at all if it read none."""
+    since, run = each.get("seen_at") or 0, data.origin(each["name"])
+    others = (other for other in h.of("correction") if other is not each and other["seen_at"] and other["status"] != 412)
+    return any(data.origin(other["name"]) == run and other["began"] < each["got"] and (other["status"] != 200 or since < other["got"]) for other in others)
+
+
 def replies(h):
     for each in h.of("deposit") + h.of("withdrawal") + h.of("policy") + h.of("listing") + h.of("correction"):
         kind, status, lab, at = each["event"], each["status"], each["lab"], each["got"]
@@ -63,6 +70,9 @@ def replies(h):
             allowed += [409] * any(h.first_sent[name] < at for name in h.replacements.rivals.get((lab, each["number"]), ()))
         if kind == "correction":
             allowed += [409] * (h.removal_sent[lab].get(each["number"], NEVER) < at)
+        if status in (412, 428) and (kind == "correction" or each.get("replaces")):
+            allowed += [412 if each.get("seen_at") else 428] * may_miss_a_correction(h, each)
+            allowed += [428] * (kind == "deposit" and h.replacements.is_withdrawn_meanwhile(each))
         if kind == "policy":
             allowed += [412] * may_be_overtaken(h, each)
         allowed = [412] if each.get("why") == "wrong digest" else allowed

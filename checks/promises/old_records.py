@@ -68,5 +68,6 @@ class OldRecords(Volumes):
     def replace(self, lab: str, node: str, name: str, old: dict, reading: int = 1) -> tuple[str, dict]:
         """The live reading. Whether a refusal was due, as at a new node before the level has risen, is for the rules to say."""
         new, uninherited = data.reading(name, reading), dict.fromkeys([*VALUES, "dataset"], "")
-        outcome = self.save(lab, node, new, {**converted(name), **uninherited, "replace": old["deposit"]}, accepted=(200, 201, 409))
+        seen = self.wait(40, lambda: (read := self.operator.read_context(lab, node, old))["status"] not in (None, 503) and read)
+        outcome = self.save(lab, node, new, {**converted(name), **uninherited, "seen": seen, "replace": old["deposit"]}, accepted=(200, 201, 409))
         return (name, old) if outcome["status"] == 409 else (new, outcome["body"])

@@ -10,7 +10,7 @@ from .spans import FRESH, NEVER, RECOVERY
 BESIDE = "a replacement was searched beside the reading that it replaces"
 COPY_TAKEN = "a file with a scan of a withdrawn deposit was saved"
 TOO_EARLY = "a replacement was saved below level 17, or beside a node of the last release"
-SAVED, REFUSED = (200, 201), (400, 409, 412)
+SAVED, REFUSED = (200, 201), (400, 409, 412, 428)
 
 
 class Replacements:
@@ -32,6 +32,10 @@ class Replacements:
         """Whether by then its old deposit's withdrawal, or another replacement of that, had been sent."""
         old = self.old[name]
         return any(each["began"] < at for each in self.withdrawals.get(old, ())) or any(self.h.first_sent[other] < at for other in self.rivals[old] - {name})
+
+    def is_withdrawn_meanwhile(self, each):
+        """Only a replacement that says what it has seen of the lab may revive a run, and these say nothing."""
+        return any(other["began"] < each["got"] for other in self.withdrawals.get(self.old[each["name"]], ()))
 
     def met_another(self, each):
         """Whether a request for an old deposit met a replacement of it, or came within a second of one that was abandoned."""

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import data
 
-FINAL = (200, 201, 400, 409)
+FINAL = (200, 201, 400, 409, 412, 428)
 
 
 def together(*acts):
@@ -17,9 +17,10 @@ class Replacer:
 
     def __init__(self, curator, name, receipt):
         self.curator, self.rng, self.name, self.receipt = curator, curator.rng, name, receipt
+        self.seen = None
 
     def send(self, name, why, node=None, **more):
-        return self.curator.send(self.curator.lab, node or self.curator.node(), name, why, replace=self.receipt["deposit"], **more)
+        return self.curator.send(self.curator.lab, node or self.curator.node(), name, why, seen=self.seen, replace=self.receipt["deposit"], **more)
 
     def insist(self, name):
         """The name and the receipt, unless it is refused."""
@@ -33,6 +34,8 @@ class Replacer:
 
     def replace(self):
         curator, old, new = self.curator, (self.name, self.receipt), self.curator.next_reading(self.name)
+        if curator.layout["has_contexts"]:
+            self.seen = curator.read_context(curator.lab, curator.node(), self.receipt)
         fate = self.rng.choices(["plain", "twin", "rival", "correction", "withdrawal", "given up", "unrelated"], [33, 14, 14, 12, 10, 12, 5])[0]
         if fate == "given up":
             return self.give_up(new)

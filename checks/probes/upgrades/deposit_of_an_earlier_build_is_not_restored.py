@@ -21,7 +21,7 @@ with tempfile.TemporaryDirectory() as scratch:
         raise_level(mesh)
         until("the lab misses it", lambda: any("restore" in row for row in listed(mesh)))
         status = mesh.deposit(0, library)
-        print(status, mesh.at_lab(0, "/v1/deposits?name=run.mgf&replace=known", library))
+        print(status, mesh.at_lab(0, "/v1/deposits?name=run.mgf&replace=1", library))
         live = [(row["deposit"], row["spectra"], "restore" in row) for row in listed(mesh) if not row["retired"]]
 # Today's readers leave the decoy out.
 sys.exit((status, live) != ((201, [(1, 1, False)]) if old["spectra"] == 1 else (409, [(2, 1, False)])))

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checks.harness.client import call
+from checks.harness.client import call, call_as_seen
 from checks.harness.nodes import all_well, paused
 from checks.harness.scene import raise_level, staged, start, stop, upgrade_stopped
 from checks.harness.spectra import library, peptide_number, spectrum_of
@@ -20,12 +20,12 @@ need("SPECTRAMESH_OLD names the binary of 0.3.0", OLD := os.environ.get("SPECTRA
 with staged("--labs", 1, "--lab-replicas", 3, binary=OLD) as mesh, ThreadPoolExecutor() as pool:
     nodes = mesh.nodes("lab")
 
-    def send(node, run, spectra, answer):
+    def send(node, run, spectra, answer, by=call):
         """The sources of the first three begin alike, so `replaces` alone does not tell them apart."""
         sources = f"{run:064}" if run <= 3 else str(run) * 64
         query = f"name={run}.mgf&sources={sources}&revision=3&{answer}"
         body = library(range(10 * run, 10 * run + spectra)).encode()
-        status, receipt = call(f"{node['status_url']}/v1/deposits?{query}", mesh.layout["labs"][0]["token"], body, timeout=30)
+        status, receipt = by(f"{node['status_url']}/v1/deposits?{query}", mesh.layout["labs"][0]["token"], body, timeout=30)
         print(f"run {run} at {node['name']} with {answer}: {status} {receipt}")
         return status in (200, 201) and receipt
 
@@ -62,7 +62,7 @@ with staged("--labs", 1, "--lab-replicas", 3, binary=OLD) as mesh, ThreadPoolExe
     all_well(nodes, 60)
     raise_level(mesh)
     for run, node in ((3, nodes[0]), (4, nodes[1]), (5, nodes[0]), (6, nodes[1])):
-        receipts[run] = until("a replacement", lambda run=run, node=node: send(node, run, 3, "replace=known"))
+        receipts[run] = until("a replacement", lambda run=run, node=node: send(node, run, 3, "replace=known", call_as_seen))
     withdraw(nodes[1], receipts[5])
     withdraw(nodes[0], receipts[6])
     time.sleep(10.5)

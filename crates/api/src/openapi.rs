@@ -181,7 +181,8 @@ fn budget() {}
         ("beside" = Option<String>, Query, description = "The numbers of live deposits that stay although they have the same spectra, with commas between them."),
         ("revive" = Option<String>, Query, description = "The numbers of withdrawn deposits whose spectra may be published again, with commas between them."),
         ("digest" = Option<String>, Query, description = "With a number in replace: at least 12 digits of that deposit's digest. The lab then needs no shared spectrum, as for a lost deposit."),
-        ("SpectraMesh-Seen" = Option<String>, Header, description = "With replace: a tag from /v1/removals. If the lab's has changed since, no withdrawn deposit is brought back."),
+        ("SpectraMesh-Seen" = Option<String>, Header, description = "TAG/DEPOSITS/KEPT from /v1/removals, the same on every retry. With it, the upload undoes no later change. Without it, replace and revive reach only a deposit that they name, in its first state."),
+        ("SpectraMesh-Context-Version" = Option<String>, Header, description = "With replace: the old deposit's `context_version` in the list. It is needed to change a context that was corrected."),
         ("SpectraMesh-Upload" = Option<String>, Header, description = "A random name, by which /v1/uploads tells how much of this upload has come."),
         ("SpectraMesh-Converted-From" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the run's or library's own file, in hexadecimal. The lab records it from level 16 on. Once a deposit of that file is withdrawn, another reading of it needs replace with that number."),
         ("SpectraMesh-Untraced" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the file without its SPECTRAMESH_TRACE lines, in hexadecimal. It stands for the file's own."),
@@ -205,6 +206,8 @@ fn budget() {}
         (status = 400, description = "The file is faulty; nothing was deposited.", body = Problem, content_type = "application/problem+json"),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
         (status = 409, description = "The file is a deposit that was retired or withdrawn, or that it cannot restore, or it has a spectrum of a withdrawn deposit. Or the curator must answer the problem's question. Nothing was kept.", body = Problem, content_type = "application/problem+json"),
+        (status = 412, description = "The replaced deposit's context has another version. Nothing was kept.", body = Problem, content_type = "application/problem+json"),
+        (status = 428, description = "A late copy of this upload could undo a later change, so send the header that the problem names. Nothing was kept.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -223,7 +226,7 @@ fn list_deposits() {}
 #[utoipa::path(put, path = "/v1/deposits/{number}/context", tag = "lab",
     params(("number" = u32, Path, description = "The deposit's number."),
         ("If-Match" = Option<String>, Header, description = "The deposit's digest, as for a withdrawal."),
-        ("SpectraMesh-Context-Version" = Option<String>, Header, description = "The deposit's `context_version` in the list. With it, this request undoes no correction that was confirmed since.")),
+        ("SpectraMesh-Context-Version" = Option<String>, Header, description = "The deposit's `context_version` in the list. It is needed once the context has been corrected.")),
     request_body(content = Object, description = "The fields are those that a deposit takes as query parameters.",
         example = json!({"organism": "human", "origin": "clinical"})),
     responses(
@@ -233,7 +236,7 @@ fn list_deposits() {}
         (status = 404, description = "The lab has no such deposit.", body = Problem, content_type = "application/problem+json"),
         (status = 409, description = "The deposit was withdrawn, retired or replaced.", body = Problem, content_type = "application/problem+json"),
         (status = 412, description = "The deposit has another digest, or its context has another version. Then `present` has that context.", body = Problem, content_type = "application/problem+json"),
-        (status = 428, description = "The lab's numbers were given anew, so send If-Match.", body = Problem, content_type = "application/problem+json"),
+        (status = 428, description = "The context was corrected before, so send SpectraMesh-Context-Version. Or the lab's numbers were given anew, so send If-Match.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )
 )]

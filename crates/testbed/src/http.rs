@@ -106,11 +106,20 @@ impl Http {
         digest: &str,
         limit: Duration,
     ) -> Result<Reply, NoReply> {
-        let request = request(Method::DELETE, url, token, Bytes::new()).and_then(|mut request| {
-            request.headers_mut().insert(header::IF_MATCH, format!("\"{digest}\"").try_into()?);
-            Ok(request)
-        });
-        self.exchange(request, limit).await
+        let request = request(Method::DELETE, url, token, Bytes::new());
+        self.exchange(with_header(request, "if-match", &format!("\"{digest}\"")), limit).await
+    }
+
+    /// An upload that says what its sender has [seen](api::SEEN).
+    pub async fn post_as_seen(
+        &self,
+        url: &str,
+        token: &str,
+        (body, seen): (Bytes, &api::Removals),
+        limit: Duration,
+    ) -> Result<Reply, NoReply> {
+        let request = request(Method::POST, url, token, body);
+        self.exchange(with_header(request, api::SEEN, &seen.as_seen()), limit).await
     }
 
     async fn exchange(
@@ -146,6 +155,16 @@ pub(crate) fn request(
         .header(header::AUTHORIZATION, format!("Bearer {token}"))
         .header(header::CONTENT_TYPE, format!("application/{kind}"))
         .body(Full::new(body))
+}
+
+fn with_header(
+    request: hyper::http::Result<Request<Full<Bytes>>>,
+    name: &'static str,
+    value: &str,
+) -> hyper::http::Result<Request<Full<Bytes>>> {
+    let mut request = request?;
+    request.headers_mut().insert(name, value.try_into()?);
+    Ok(request)
 }
 
 pub(crate) async fn within<T>(

@@ -108,7 +108,8 @@ async fn no_scan_of_a_withdrawn_deposit_comes_back_unless_it_is_revived_or_repla
         assert!(post(&curator, &copy, answer).await.is_err(), "{answer}");
     }
     assert_eq!(post(&curator, &file(2), "").await, Ok(2));
-    assert_eq!(post(&curator, &copy, "&replace=1").await, Ok(3));
+    assert_eq!(curator.post("replace=1", copy.clone()).await.unwrap().status, 428);
+    assert_eq!(post(&curator.having_looked().await, &copy, "&replace=1").await, Ok(3));
     for answer in ["&revive=1", "&revive=1", ""] {
         assert_eq!(post(&curator, &file(1), answer).await, Ok(4));
     }

@@ -62,6 +62,8 @@ pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) 
 pub struct Curator {
     pub url: String,
     pub token: String,
+    /// It goes with each upload.
+    pub seen: Option<api::Removals>,
 }
 
 impl Curator {
@@ -79,7 +81,16 @@ impl Curator {
 
     pub async fn post(&self, query: &str, bytes: Vec<u8>) -> Result<Reply, NoReply> {
         let url = format!("{}/v1/deposits?{query}", self.url);
-        Http::default().post(&url, &self.token, bytes.into(), TIMEOUT).await
+        let (http, token) = (Http::default(), &self.token);
+        match &self.seen {
+            Some(seen) => http.post_as_seen(&url, token, (bytes.into(), seen), TIMEOUT).await,
+            None => http.post(&url, token, bytes.into(), TIMEOUT).await,
+        }
+    }
+
+    /// Its uploads say that it has seen the lab as that is now.
+    pub async fn having_looked(&self) -> Curator {
+        Curator { seen: Some(self.client().removals().await.unwrap()), ..self.clone() }
     }
 
     pub async fn get(&self, path: &str) -> Result<Reply, NoReply> {
@@ -187,7 +198,7 @@ impl Lab {
 
     pub fn curator(&self, node: &str) -> Curator {
         let url = self.mesh.node(node).unwrap().status_url.clone().unwrap();
-        Curator { url, token: self.mesh.file.labs[0].token.clone() }
+        Curator { url, token: self.mesh.file.labs[0].token.clone(), seen: None }
     }
 
     /// Holds every node's configuration, data and log.

@@ -97,8 +97,8 @@ async fn a_number_keeps_its_entries_even_after_the_directory_was_restored() {
     assert_eq!(saved_peptides(&lab.data(LAB), &new), [CORRECTED]);
     assert_eq!(curator.to_restore().await, [1, 2, 4]);
 
-    for query in ["replace=known", "replace=1", "name=plain"] {
-        let receipt = curator.save(query, old.clone()).await;
+    for query in ["replace=known&beside=3", "replace=1", "name=plain"] {
+        let receipt = curator.having_looked().await.save(query, old.clone()).await;
         assert_eq!((receipt.deposit, receipt.replaced), (5, Some(1)));
     }
     assert_eq!(curator.to_restore().await, [2, 4]);
@@ -271,7 +271,7 @@ async fn a_deposit_in_which_0_3_0_kept_a_decoy_is_restored_as_it_was_and_never_d
         assert!(receipt.deposit == 1 && receipt.warnings[0].contains("--replace"), "{receipt:?}");
         assert_eq!(saved_peptides(&lab.data(LAB), &file), [CORRECTED; 2]);
     }
-    let receipt = curator.save("replace=known", file).await;
+    let receipt = curator.having_looked().await.save("replace=known", file).await;
     assert_eq!((receipt.deposit, receipt.replaced, receipt.spectra), (2, Some(1), 1));
 }
 

@@ -19,7 +19,7 @@ async fn begin_by_hand(lab: &Lab, seed: u32) -> TcpStream {
 
 /// Sends all of a file but its last byte, which is a line break.
 async fn begin_upload(lab: &Lab, query: &str, bytes: &[u8]) -> TcpStream {
-    let Curator { url, token } = lab.curator(LAB);
+    let Curator { url, token, .. } = lab.curator(LAB);
     let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     let head = format!(
         "POST /v1/deposits?{query} HTTP/1.1\r\nHost: lab\r\n\
@@ -120,7 +120,8 @@ async fn a_replacement_under_way_is_called_off_by_keeping_its_deposit() {
     replacing.read_exact(&mut status).await.unwrap();
     assert!(status.ends_with(b"409") || status.ends_with(b"503"));
     assert_eq!(first.list().await.deposits.len(), 1);
-    assert_eq!(first.save(query, longer).await.replaced, Some(1));
+    assert_eq!(first.post(query, longer.clone()).await.unwrap().status, 428);
+    assert_eq!(first.having_looked().await.save(query, longer).await.replaced, Some(1));
     let deposits = first.list().await.deposits;
     assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.withdrawn)), [true, false]);
 }

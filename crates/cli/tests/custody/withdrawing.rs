@@ -239,7 +239,7 @@ fn names_nothing(output: std::process::Output) -> bool {
 async fn withdraw_does_not_pass_over_a_digest_that_may_be_on_its_way_in() {
     let lab = Lab::of_nodes(2).await;
     let curators = [NODES[0], NODES[1]].map(|node| lab.curator(node));
-    let Curator { url, token } = &curators[0];
+    let Curator { url, token, .. } = &curators[0];
     curators[0].deposit(1).await;
     let is_sure_at = async |curator: &Curator| {
         names_nothing(curator.command("withdraw 0123456789ab --yes").output().await.unwrap())
@@ -357,7 +357,8 @@ async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got
         "{refusal:?}"
     );
     assert_eq!(curator.post("name=1.mgf", file(1)).await.unwrap().status, 409);
-    assert_eq!(curator.save("name=1.mgf&revive=0", file(1)).await.deposit, 2);
+    assert_eq!(curator.post("name=1.mgf&revive=0", file(1)).await.unwrap().status, 428);
+    assert_eq!(curator.having_looked().await.save("name=1.mgf&revive=0", file(1)).await.deposit, 2);
     assert!(succeeds(&lab, &withdraw));
     let list = curator.list().await.deposits;
     assert_eq!(Vec::from_iter(list.iter().map(|one| one.withdrawn)), [false, true]);

@@ -77,31 +77,32 @@ pub async fn deposit_new(stage: &Stage, lab: &Lab, first_node: usize, spectra: u
     file
 }
 
-const REVIVE: &str = "&revive=0";
-
 pub fn file_name(file: usize) -> String {
     format!("file-{file}.mgf")
 }
 
 /// One attempt. A receipt goes on record.
 async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), String> {
-    send_with(stage, lab, node, file, "").await
+    send_with(stage, lab, node, file, false).await
 }
 
-/// The `parameters` each begin with `&`.
 async fn send_with(
     stage: &Stage,
     lab: &Lab,
     node: usize,
     file: usize,
-    parameters: &str,
+    revives: bool,
 ) -> Result<(), String> {
     let spectra = u64::from(stage.history().files[file].content.spectra());
     let (name, body) = (file_name(file), contents(stage, file).await);
-    let text = match stage.curator(lab).deposit(node, &(name.clone() + parameters), body).await {
+    let outcome = match revives {
+        true => stage.curator(lab).revive(node, &name, body).await,
+        false => stage.curator(lab).deposit(node, &name, body).await,
+    };
+    let text = match outcome {
         Ok(receipt) if receipt.lab == lab.listed.name && receipt.spectra == spectra => {
             stage.history().files[file].receipts.push((stage.now(), receipt.deposit));
-            if parameters == REVIVE {
+            if revives {
                 stage.history().revived.insert((file, receipt.deposit), receipt.digest);
             }
             return Ok(());
@@ -123,7 +124,7 @@ async fn send_with(
 pub async fn deposit_again(stage: &Stage, lab: &Lab, file: usize) -> Result<(), String> {
     let Err(refusal) = send(stage, lab, 0, file).await else { return Ok(()) };
     if stage.history().is_withdrawn(file) && refusal.contains("(revive=0)") {
-        return send_with(stage, lab, 0, file, REVIVE).await;
+        return send_with(stage, lab, 0, file, true).await;
     }
     let records = stage.curator(lab).list(0).await.into_iter().flat_map(|list| list.deposits);
     for record in records.filter(|record| record.withdrawn) {

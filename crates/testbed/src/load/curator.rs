@@ -62,6 +62,20 @@ impl Curator<'_> {
         Ok(serde_json::from_slice(&body).unwrap_or_default())
     }
 
+    /// Deposits a file that was withdrawn without a number.
+    pub async fn revive(
+        self,
+        node: usize,
+        name: &str,
+        file: Bytes,
+    ) -> Result<DepositReceipt, Refusal> {
+        let seen = self.call((Method::GET, &[200]), node, "removals?confirmed=true", Bytes::new());
+        let seen = parse(seen.await?)?;
+        let url = format!("{}/v1/deposits?name={name}&revive=0", self.lab.urls()[node]);
+        let reply = self.http.post_as_seen(&url, &self.lab.token, (file, &seen), self.timeout);
+        parse(body_of(reply.await, &[200, 201])?)
+    }
+
     /// A node lists its deposits only once it has read the directory.
     pub async fn list(self, node: usize) -> Result<DepositList, Refusal> {
         parse(self.call((Method::GET, &[200]), node, "deposits", Bytes::new()).await?)
