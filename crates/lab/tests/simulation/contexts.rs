@@ -52,6 +52,8 @@ pub struct ContextModel {
     /// By lab and file. The first stands for no context at all.
     changes: BTreeMap<(usize, Digest), Vec<Change>>,
     lost: BTreeSet<(usize, Digest)>,
+    /// When a lost one was last corrected.
+    lost_until: BTreeMap<(usize, Digest), Instant>,
     /// The files that came for a number with no context, and with none to inherit.
     pub sent_without: BTreeSet<(usize, Digest)>,
     /// The files whose contexts each node has last tried to write. Its disk may have been full.
@@ -141,7 +143,7 @@ impl World {
     }
 
     /// A confirmed context is lost only if the directory lacks it, a disk was lost, and no disk is left
-    /// that has it. Nothing is promised of that deposit's context from then on.
+    /// that has it. Nothing is promised of that deposit's context until it is corrected again.
     pub fn drop_lost_contexts(&mut self, lab: usize) {
         let records = self.directory.page(lab).unwrap_or_default().deposits;
         let is_held = |digest: &Digest| {
@@ -340,6 +342,11 @@ impl World {
         for earlier in ended.into_iter().filter(|&it| it == 0 || is_own) {
             changes[earlier].outranked_at.get_or_insert(self.now);
         }
+        if is_own && self.contexts.lost.remove(&begun.file) {
+            self.contexts.lost_until.insert(begun.file, self.now);
+            self.count("lost contexts that are promised again");
+            self.drop_lost_contexts(begun.file.0);
+        }
         self.count(if is_own { "corrections" } else { "contexts that stay" });
     }
 
@@ -387,11 +394,11 @@ impl World {
         digest: &Digest,
         at: Instant,
     ) -> Vec<&DepositContext> {
-        let ContextModel { changes, lost, sent_without, .. } = &self.contexts;
+        let ContextModel { changes, lost, lost_until, sent_without, .. } = &self.contexts;
         let (mut left, mut seen, mut possible) =
             (vec![(*digest, &[][..])], BTreeSet::new(), vec![]);
         while let Some(source @ (file, overruled)) = left.pop() {
-            let is_lost = lost.contains(&(lab, file));
+            let is_lost = lost.contains(&(lab, file)) || lost_until.get(&(lab, file)) >= Some(&at);
             let stands = |(place, it): &(usize, &Change)| {
                 let is_latest = it.outranked_at.is_none_or(|time| at <= time);
                 is_lost || is_latest && !overruled.contains(place)

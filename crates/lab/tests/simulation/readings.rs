@@ -1,6 +1,7 @@
 //! Runs that curators convert in several ways. All readings of a run have one digest, so neither a
 //! running hash nor a pin tells them apart.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use directory::RecordedDeposit;
@@ -20,6 +21,8 @@ const RUNS: u8 = 6;
 pub struct ReadingModel {
     pub is_planned: bool,
     receipts: Vec<Receipt>,
+    /// By lab, number and digest: the reading that had the latest such receipt.
+    latest: BTreeMap<(usize, u32, Digest), Provenance>,
 }
 
 struct Receipt {
@@ -100,9 +103,34 @@ impl World {
         if !self.promises[lab].asked_to_withdraw.contains(&deposit.1) {
             self.assert_durable(lab, 2, has_it);
         }
+        self.note_reading_of_receipt(lab, deposit, provenance);
         let is_recorded = self.recorded_reading(lab, deposit) == Some(provenance);
         let restores = is_recorded.then_some(self.directory.restores);
         self.readings.receipts.push(Receipt { lab, deposit, provenance, restores });
+    }
+
+    pub fn note_reading_of_receipt(
+        &mut self,
+        lab: usize,
+        (number, digest): (u32, Digest),
+        reading: Provenance,
+    ) {
+        self.readings.latest.insert((lab, number, digest), reading);
+    }
+
+    /// The next reading of a run has the same digest in every history. For a lab at rest.
+    pub fn check_readings_of_receipts(&self, lab: usize) {
+        let retired = self.directory.page(lab).unwrap_or_default().retired;
+        for &(number, digest, _) in
+            self.promises[lab].receipts.iter().filter(|it| !retired.contains(&it.0))
+        {
+            let promised = self.readings.latest.get(&(lab, number, digest));
+            let both = promised.zip(self.recorded_reading(lab, (number, digest)));
+            if both.is_some_and(|(promised, recorded)| promised.entries != recorded.entries) {
+                trace!(self, "checker: look at deposit {number}");
+                panic!("a lab searches another reading than has the receipt");
+            }
+        }
     }
 
     fn recorded_reading(&self, lab: usize, (number, digest): (u32, Digest)) -> Option<Provenance> {

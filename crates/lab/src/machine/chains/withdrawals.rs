@@ -5,8 +5,11 @@
 //! *stands* from the end of its link until it is *overridden*, which a
 //! [commit](crate::machine::requests::commit) secures before it sends its record. A live reading
 //! behind one that stands is [reported](crate::machine::chain_losses).
+//!
+//! **A revival builds only on a withdrawal that has ended.** Until then, a peer that has not heard of
+//! it would leave the very same marks for a later withdrawal, and call nothing off.
 
-use directory::RecordedDeposit;
+use directory::{Era, RecordedDeposit};
 use library::Digest;
 use spectra::ShortDigest;
 
@@ -46,6 +49,24 @@ impl<'a> Chains<'a> {
     pub fn withdrawals_of(self, file: Digest) -> impl Iterator<Item = RunWithdrawal> {
         let first = directory::replacement_link(&file, 0);
         self.ledger.marks().withdrawals(first).take_while(move |it| stem(&it.link) == stem(&first))
+    }
+
+    /// Every node hears of a retirement from the directory, before it withdraws anything.
+    fn is_under_way(self, it: RunWithdrawal) -> bool {
+        !self.ledger.marks().has_exactly(Mark::Ended(it.link))
+            && self.user_of(it.link).is_none()
+            && it != RunWithdrawal::new(it.link, Era::default())
+    }
+
+    /// Whether the latest withdrawal of this file has yet to end.
+    pub fn is_being_withdrawn(self, file: Digest) -> bool {
+        self.withdrawals_of(file).last().is_some_and(|it| self.is_under_way(it))
+    }
+
+    /// The links that have been closed by withdrawals which have yet to end.
+    pub fn withdrawals_under_way(self) -> impl Iterator<Item = ShortDigest> {
+        let all = self.ledger.marks().withdrawals(ShortDigest::default());
+        all.filter(move |&it| self.is_under_way(it)).map(|it| it.link)
     }
 
     /// What must be secured before the file `new` is recorded with this link.
