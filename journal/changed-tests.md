@@ -919,3 +919,8 @@ The reader wrote none of the product. Each old test was compared with those of 5
 |---|---|---|
 | The runner's tests of the known issues | The README's list and the journal's index are now written, so the tests write them and then change one thing | They check the same disagreements, and what is written. No second reader yet |
 | `run_cases.py` | The probes of FI1 to FI11 import it, so its last lines run only when it is the program | The same cases and verdicts. No second reader yet |
+| The lab simulation's `drop_lost_promises` | A disk counts as the holder of a receipt or a withdrawal only if it got that after the directory last gave the number, or last searched the file | **Eased.** It went by digest, so an abandoned disk with another reading counted as the holder of a later promise. No second reader yet |
+| Its `is_spared` and `note_reported_revival` | They take a lost disk and a restore for two histories, where they asked for a lost promise | **Eased.** A history without a receipt left that count at 0, so a lab that was rightly `damaged` failed. No second reader yet |
+| Its operator, in `accept_losses` | It adopts no files if one is of a withdrawn run | **Eased.** The real API asks for `--revive` there. No second reader yet |
+| Its operator, in `does_directory_keep_more`, and its administrator | The operator also knows the readings of replaced runs' receipts. The administrator is refused as by the real leader (SU3) | They follow the product. No check changed. No second reader yet |
+| Its checks of readings and of contexts | A lab at rest must search the reading of each standing receipt, and a lost context is promised again once it is corrected | Stricter. No second reader yet |

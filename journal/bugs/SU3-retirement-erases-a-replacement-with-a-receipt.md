@@ -1,17 +1,25 @@
-# SU3: A retirement after a restore erases a replacement that has a receipt
+# SU3: A retirement after a restore erased a replacement that had a receipt
 
-It is open. Found in 0.5.0 by the tester of suspected losses.
+Found in 0.5.0 by the tester of suspected losses.
 
-## How it shows, and why
+## How it showed
 
-- **Promises.** REPLACE-2 and GEN-3, and `deposits.md`: "Retiring deletes no file." REPLACE-4 says that the retirement is refused.
-- **It takes** one restore of `data_dir` and the directory to before a replacement, `admin retire` of the old deposit while the lab is `damaged`, and the lab's own advice to start on a later copy. It is G9's scene with a retirement.
-- **What happens.** The retirement exits with 0. On the later disk, the node withdraws the replacement by itself, and erases it within a second. No curator has withdrawn anything, `log/` has no reading of the run, and `/healthz` gives 200. That was so in all 13 runs that looked at `log/`. In 2 of 10 earlier ones, the retired run was searched again as deposit 2 instead, with no word.
-- **Also.** The erasure shows if the loss was accepted before the retirement, too. If only the directory goes back, and the lab is down, the retirement exits with 0 and the replacement stays searched (4 of 4).
-- **Cause,** by reading. `close_retired` in `crates/lab/src/machine/chain_upkeep.rs` ends the deposit's links. The later ledger's record is not known to be published, so `stop_or_inherit` takes it for one that "got no receipt", and calls `withdraw`. That file's header assumes so, which is false while a loss is open. It is the kind of erasure that JN2 fears, by another way.
-- **Fix.** A file that a node calls off by itself is retired or set aside, and never erased. Refuse to retire a deposit whose removal is an open loss.
-- **Probe.** `retirement_erases_a_replacement_with_a_receipt.py`
+A lab's `data_dir` and the directory went back to before a replacement. The administrator retired the old deposit while the lab was `damaged`, and the lab was then started on a later copy, as it advises.
+The node withdrew the replacement by itself, and erased it within a second. In 2 of 23 runs the retired run was searched again instead.
+
+## Cause
+
+A retirement ends the deposit's links, and `stop_or_inherit` takes a record with an ended link for one that got no receipt. That is false while a loss is open.
+
+## Fix
+
+The directory refuses to retire a deposit that may have been replaced in what is lost: one whose removal is an open loss, beside an open loss of deposits. The leader checks that before it writes, so no entry's outcome changes and it needs no level.
+What happens once the loss is accepted, or while nobody knows of it, is [HI1](HI1-abandoned-replacement-meets-a-later-change.md).
 
 ## Tests
 
-[`retirement_erases_a_replacement_with_a_receipt`](../../checks/probes/removals/retirement_erases_a_replacement_with_a_receipt.py) is expected to fail.
+`retirement_erases_a_replacement_with_a_receipt`, and the simulation's `open_losses.rs`. That also shows that other deposits can be retired, and that this one can be withdrawn.
+
+## Cost
+
+Such a retirement waits until the loss is mended or accepted. The lab is in no answer meanwhile.

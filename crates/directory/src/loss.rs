@@ -161,6 +161,13 @@ impl Losses {
         self.closed.contains(loss)
     }
 
+    /// Whether this deposit may have been replaced in what is lost. A later disk would then bring the
+    /// replacement back, which knows of no change that was made to the deposit meanwhile.
+    pub fn may_hide_replacement_of(&self, number: u32) -> bool {
+        self.open().any(|it| it.what == Sighting::Removal(number))
+            && self.open().any(|it| matches!(it.what, Sighting::Deposits(_)))
+    }
+
     /// In how many eras the lab was found to have gone back, whatever has become of those losses.
     pub fn setbacks(&self) -> usize {
         BTreeSet::from_iter(self.open.union(&self.closed).map(|loss| loss.era)).len()

@@ -197,6 +197,9 @@ impl Core {
     }
 
     async fn change_records(self: &Arc<Core>, lab: LabId, change: RecordsChange) -> Outcome {
+        if let RecordsChange::Retire(number) | RecordsChange::RetireByDigest(number, _) = change {
+            self.machine.read().state.refuse_retiring(lab, number)?;
+        }
         // The administrator's searches do not wait behind the lab's own.
         let turns = match change {
             RecordsChange::ByLab(..) => self.volumes.turns_of(lab),

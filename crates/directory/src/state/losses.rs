@@ -79,4 +79,17 @@ impl State {
             false => Err(DirectoryError::for_lost_number(&losses)),
         }
     }
+
+    /// A retirement would call off a lost replacement, which may have a receipt.
+    pub fn refuse_retiring(&self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+        let losses = Losses::from_iter(self.losses_of(id));
+        match losses.may_hide_replacement_of(number) {
+            false => Ok(()),
+            true => Err(DirectoryError::Invalid(format!(
+                "deposit {number} may have a replacement that is lost, so nothing was retired. Its \
+                 curator can withdraw it. Otherwise settle this first: {}",
+                losses.complaint().unwrap_or_default()
+            ))),
+        }
+    }
 }

@@ -194,6 +194,9 @@ impl World {
         if let Some((number, digest)) =
             history.choose(&mut self.random).filter(|_| self.directory.is_up)
         {
+            if self.directory.state.refuse_retiring(LabId(lab as u32), number).is_err() {
+                return;
+            }
             trace!(self, "administrator: retires {number} of lab {lab}");
             self.promises[lab].asked_to_retire.insert(digest);
             self.note_retirement(lab, digest);

@@ -158,9 +158,9 @@ impl World {
         let (lab, running) = (self.nodes[node].lab, self.nodes[node].running.as_ref().unwrap());
         let has_receipt = |record: &&RecordedDeposit| {
             let (deposit, provenance) = ((record.number, record.digest), record.reading.provenance);
-            let mut all = self.readings.receipts.iter();
+            let latest = self.readings.latest.get(&(lab, deposit.0, deposit.1));
             self.promises[lab].receipts.iter().any(|it| (it.0, it.1) == deposit)
-                && all.any(|it| (it.lab, it.deposit, it.provenance) == (lab, deposit, provenance))
+                && latest == Some(&provenance)
         };
         let recorded = self.directory.page(lab).unwrap_or_default().deposits;
         recorded.iter().filter(has_receipt).count()
