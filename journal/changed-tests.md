@@ -924,3 +924,4 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | Its operator, in `accept_losses` | It adopts no files if one is of a withdrawn run | **Eased.** The real API asks for `--revive` there. No second reader yet |
 | Its operator, in `does_directory_keep_more`, and its administrator | The operator also knows the readings of replaced runs' receipts. The administrator is refused as by the real leader (SU3) | They follow the product. No check changed. No second reader yet |
 | Its checks of readings and of contexts | A lab at rest must search the reading of each standing receipt, and a lost context is promised again once it is corrected | Stricter. No second reader yet |
+| `a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_new_digest` (TC1) | The first digest now gets 409 and leaves the revival, whose own digest then withdraws it | The old one required the bug. The last assertion is the same. No second reader yet |

@@ -118,7 +118,7 @@ async fn no_scan_of_a_withdrawn_deposit_comes_back_unless_it_is_revived_or_repla
 }
 
 #[tokio::test]
-async fn a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_digest() {
+async fn a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_new_digest() {
     let lab = Lab::of_nodes(1).await;
     let (curator, first, second) = (lab.curator(LAB), file(1), with_one_scan_of(1, 9));
     assert_eq!(post(&curator, &first, "").await, Ok(1));
@@ -133,7 +133,9 @@ async fn a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_dige
 
     curator.client().withdraw(4, None).await.unwrap();
     assert_eq!(post(&curator, &file(2), "&revive=4").await, Ok(5));
-    assert_eq!(curator.delete(&format!("files/{}", blake3::hash(&file(2)))).await, 200);
+    assert_eq!(curator.delete(&format!("files/{}", blake3::hash(&file(2)))).await, 409);
+    let revived = curator.list().await.deposits.pop().filter(|it| !it.withdrawn).unwrap();
+    assert_eq!(curator.delete(&format!("files/{}", revived.digest)).await, 200);
     let withdrawn = curator.list().await.deposits.into_iter().map(|it| it.withdrawn);
     assert_eq!(Vec::from_iter(withdrawn), [true, true, false, true, true]);
 }
