@@ -75,6 +75,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | FI9 | [`identify --fasta` takes DNA for proteins](FI9-identify-takes-dna-for-proteins.md) |
 | FI10 | [The Parquet tables of QPX and OpenMS are read in part, so a decoy or another run's match can be saved](FI10-nested-parquet-tables-are-read-in-part.md) |
 | FI11 | [A run of negative ions is saved as positive](FI11-negative-ions-are-saved-as-positive.md) |
+| HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
 | JN1 | [After restores and several faults, a run can be left with no reading](JN1-run-is-left-with-no-reading.md) |
 | JN2 | [A node that calls a file off by itself may erase a revival that has a receipt](JN2-node-may-erase-a-published-revival.md) |
 | JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
@@ -197,7 +198,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
 | SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
-| SU3 | [A retirement after a restore erases a replacement that has a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
 | SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
 | SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
@@ -228,15 +228,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W564 | [After a restore, a node can list a deposit as lost while its peer has the file](W564-deposit-is-briefly-called-lost.md) |
 | W572 | [After a loss, a library can get a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
-| W576 | [A replacement that comes back from an abandoned history misses a later correction](W576-returning-replacement-misses-a-correction.md) |
 | W578 | [A lab whose nodes come back with two histories can stay unconfirmed](W578-three-nodes-never-agree.md) |
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
 | W602 | [A lab that learns of half a million retirements at once is `stalled` for 10 s](W602-mass-of-retirements-stalls-a-lab.md) |
 | W650 | [A mesh with hundreds of aggregators did not come back after a restart of all its nodes](W650-wide-mesh-does-not-survive-a-restart.md) |
 | W651 | [Fourteen failed schedules of the third million are not traced](W651-failed-schedules-of-the-third-million.md) |
-| WR1 | [A withdrawal that meets a second one is confirmed, and the run stays searched](WR1-withdrawal-trusts-another-request.md) |
-| WR2 | [A withdrawal at a peer that has not heard of an earlier one is confirmed, and a revival is published afterwards](WR2-second-race-of-withdrawals.md) |
 | WR3 | [After restores, a lab can search another reading of a file than the one with the receipt](WR3-another-reading-than-the-receipts.md) |
 
 ## Inherent limits
@@ -927,8 +924,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
+| SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
+| TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
+| TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
@@ -1087,7 +1087,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
 | W573, W574 | [Two more ways in which a restore undid a confirmed context in silence](W573-confirmed-context-is-undone.md) |
+| W576 | [A replacement that came back from a lost history missed a later correction](W576-returning-replacement-misses-a-correction.md) |
 | W577 | [A node on an abandoned disk had a published revival erased](W577-abandoned-disk-erases-a-revival.md) |
+| WR1 | [A withdrawal that met a second one was confirmed, and the run stayed searched](WR1-withdrawal-trusts-another-request.md) |
+| WR2 | [A withdrawal at a peer that had not heard of an earlier one was confirmed, and a revival was published afterwards](WR2-second-race-of-withdrawals.md) |
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
