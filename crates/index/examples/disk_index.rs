@@ -58,7 +58,8 @@ fn fill(index: &DiskIndex, lab: &LabSource, sizes: &[u32], full_files: usize) {
 /// The count of matches, and of pages that were read.
 fn search(scope: &DiskScope, options: &SearchOptions, query: &Query) -> (usize, usize) {
     let mut matches = 0;
-    let pages = scope.all_matches(options, query, &mut || true, |_| matches += 1).unwrap();
+    let pages =
+        scope.all_matches(options, query, &mut || true, |_| matches += 1).unwrap().pages_read;
     (matches, pages)
 }
 

@@ -18,6 +18,8 @@ pub struct Tuning {
     pub disk_group_spectra: usize,
     /// A file of so many is merged no further, since a withdrawal rewrites its whole file.
     pub disk_file_spectra: u64,
+    /// A search of unidentified spectra holds at most four times so many pairs of peaks, of 12 bytes.
+    pub disk_search_pairs: usize,
 }
 
 impl Default for Tuning {
@@ -28,6 +30,7 @@ impl Default for Tuning {
             segment_spectra: 32_000,
             disk_group_spectra: 1 << 15,
             disk_file_spectra: 16_000_000,
+            disk_search_pairs: 1 << 18,
         }
     }
 }

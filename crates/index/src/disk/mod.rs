@@ -19,7 +19,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 pub use builder::{DiskBuilder, DiskDraft};
-pub use search::{DiskMatch, DiskScope, DiskSearchError};
+pub use search::{DiskEffort, DiskMatch, DiskScope, DiskSearchError};
 
 use self::file::PageFile;
 use self::folder::DiskFolder;
@@ -107,7 +107,8 @@ impl DiskIndex {
         })
     }
 
-    /// Has `listener` called when a read meets damage. [`Self::merge_step`] then drops the file.
+    /// Has `listener` called when deposits must be added again: a read has met damage, for which
+    /// [`Self::merge_step`] drops the file, or [`Self::retain`] has dropped a whole one.
     pub fn on_damage(&self, listener: impl Fn() + Send + Sync + 'static) {
         self.folder.alarm.listen(listener);
     }
@@ -143,6 +144,7 @@ impl DiskIndex {
             {
                 tracing::warn!(%error, "dropping a whole file of unidentified spectra");
                 self.replace(inputs, None);
+                self.folder.alarm.raise();
             }
         }
         self.drop_damaged();

@@ -3,6 +3,10 @@
 //! The query's peaks are looked up in rounds, those with the most weight for their pages first. By Cauchy and Schwarz, the peaks
 //! that are left can add at most the product of their norm and the spectrum's. So after the first
 //! round only a few rows can still match, and a group that has none is read no further.
+//!
+//! Among many copies of one spectrum every row keeps all its pairs. Those are bounded by
+//! [`Tuning::disk_search_pairs`](crate::Tuning): rows that find no room are *put off*, and begin again
+//! when the others have been scored.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -46,9 +50,20 @@ pub struct DiskMatch {
     pub found: Match,
 }
 
+/// What the search of one query took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskEffort {
+    pub pages_read: usize,
+    /// The most pairs of peaks that it had room for at once.
+    pub most_pairs: usize,
+}
+
 /// The files that hold some deposits. It keeps them readable even after a merge has replaced them.
 /// The largest comes first.
-pub struct DiskScope(Vec<ScopedFile>);
+pub struct DiskScope {
+    files: Vec<ScopedFile>,
+    room: usize,
+}
 
 struct ScopedFile {
     file: Arc<PageFile>,
@@ -70,7 +85,8 @@ impl DiskIndex {
             }
         }
         files.sort_by_key(|it| Reverse(it.file.groups.len()));
-        wanted.is_empty().then_some(DiskScope(files)).ok_or(DiskSearchError::Lacking)
+        let scope = DiskScope { files, room: self.folder.tuning.disk_search_pairs };
+        wanted.is_empty().then_some(scope).ok_or(DiskSearchError::Lacking)
     }
 }
 
@@ -102,26 +118,29 @@ struct Probe<'a> {
 }
 
 impl DiskScope {
-    /// Emits each spectrum that scores at least the options' floor, once and in no order, and
-    /// returns how many pages it has read. It blocks.
+    /// Emits each spectrum that scores at least the options' floor, once and in no order. It blocks.
     pub fn all_matches(
         &self,
         options: &SearchOptions,
         query: &Query,
         keep_going: &mut dyn FnMut() -> bool,
         mut emit: impl FnMut(DiskMatch),
-    ) -> std::result::Result<usize, DiskSearchError> {
-        if self.0.is_empty() || query.peaks.is_empty() {
-            return Ok(0);
+    ) -> std::result::Result<DiskEffort, DiskSearchError> {
+        if self.files.is_empty() || query.peaks.is_empty() {
+            return Ok(DiskEffort::default());
         }
         let windows = self.windows(options, query);
-        let mut groups = self.0.iter().flat_map(|file| Probe::all_in(file, &windows)).peekable();
-        let Some(first) = groups.peek() else { return Ok(0) };
-        let mut search = Search::new(options, query, &windows, first);
+        let mut groups =
+            self.files.iter().flat_map(|file| Probe::all_in(file, &windows)).peekable();
+        let Some(first) = groups.peek() else { return Ok(DiskEffort::default()) };
+        let mut search = Search::new(options, query, &windows, first, self.room);
         loop {
-            let mut probes = Vec::from_iter(groups.by_ref().take(GROUPS_AT_ONCE));
+            let mut probes = std::mem::take(&mut search.put_off);
             if probes.is_empty() {
-                return Ok(search.pages_read);
+                probes.extend(groups.by_ref().take(GROUPS_AT_ONCE));
+            }
+            if probes.is_empty() {
+                return Ok(search.effort);
             }
             search.narrow(&mut probes, keep_going)?;
             probes.iter().for_each(|probe| search.score(probe, &mut emit));
@@ -130,7 +149,8 @@ impl DiskScope {
 
     /// The places of the query's candidates. A spectrum of unknown charge takes the query's.
     fn windows(&self, options: &SearchOptions, query: &Query) -> Vec<RangeInclusive<Place>> {
-        let occurs = |charge: &u8| self.0.iter().any(|it| it.file.charges[*charge as usize] != 0);
+        let occurs =
+            |charge: &u8| self.files.iter().any(|it| it.file.charges[*charge as usize] != 0);
         let (charges, windows) =
             (Vec::from_iter((1..=255).filter(occurs)), &mut Windows::default());
         let places = |charge, keys: RangeInclusive<u32>| {
@@ -177,6 +197,24 @@ impl<'a> Probe<'a> {
         })
     }
 
+    /// The same open rows, before the first round.
+    fn afresh(&self) -> Probe<'a> {
+        Probe { open: self.open.clone(), pairs: Vec::new(), rows: Vec::new(), ..*self }
+    }
+
+    /// Gives up the later half of its paired rows, and all behind them, unless only one has pairs.
+    fn split_off(&mut self) -> Option<Probe<'a>> {
+        let rows = || self.pairs.iter().map(|pair| pair.row);
+        let (first, last) = (rows().min()?, rows().max()?);
+        let last_kept = (first < last).then_some(first.midpoint(last))?;
+        let (mut later, word) = (self.afresh(), usize::from(last_kept) / 64);
+        self.open[word] &= u64::MAX >> (63 - last_kept % 64);
+        self.open[word + 1..].fill(0);
+        later.open.iter_mut().zip(&self.open).for_each(|(later, kept)| *later &= !kept);
+        self.pairs.retain(|pair| pair.row <= last_kept);
+        Some(later)
+    }
+
     fn pages_of(&self, peak: &Sought) -> Range<usize> {
         self.within.file.pages_with(self.group.posting_pages(), &peak.positions)
     }
@@ -209,7 +247,10 @@ struct Search<'a> {
     /// A match pairs peaks of the query that have at least this squared norm.
     least_paired: f64,
     pages: Vec<Page>,
-    pages_read: usize,
+    effort: DiskEffort,
+    /// One group may have so many pairs, and those before it in a round as many together.
+    room: usize,
+    put_off: Vec<Probe<'a>>,
     /// For each row of a group, in the first round. It is all zero in between.
     paired: Vec<u32>,
 }
@@ -221,6 +262,7 @@ impl<'a> Search<'a> {
         query: &'a Query,
         windows: &'a [RangeInclusive<Place>],
         typical: &Probe<'_>,
+        room: usize,
     ) -> Search<'a> {
         let (tolerance, floor) = (options.fragment, options.floor.max(1));
         let mut left = query.peaks.squared_norm();
@@ -243,14 +285,27 @@ impl<'a> Search<'a> {
             }
             rounds.extend((!sought.is_empty()).then_some((sought, left)));
         }
-        let (pages, pages_read, paired) = (Vec::new(), 0, vec![0; MOST_ROWS]);
-        Search { query, tolerance, floor, windows, rounds, least_paired, pages, pages_read, paired }
+        let (pages, effort, put_off) = Default::default();
+        let paired = vec![0; MOST_ROWS];
+        Search {
+            query,
+            tolerance,
+            floor,
+            windows,
+            rounds,
+            least_paired,
+            pages,
+            effort,
+            room,
+            put_off,
+            paired,
+        }
     }
 
     /// Leaves the rows that may match, with all their pairs.
     fn narrow(
         &mut self,
-        probes: &mut Vec<Probe<'_>>,
+        probes: &mut Vec<Probe<'a>>,
         keep_going: &mut dyn FnMut() -> bool,
     ) -> std::result::Result<(), DiskSearchError> {
         for round in 0..self.rounds.len() {
@@ -259,7 +314,8 @@ impl<'a> Search<'a> {
                 let expect = |peak| probe.within.file.expect(&probe.pages_of(peak));
                 self.rounds[round].0.iter().for_each(expect);
             }
-            for probe in probes.iter_mut() {
+            let (mut done, mut held) = (0, 0);
+            while let Some(probe) = probes.get_mut(done).filter(|_| held < self.room) {
                 if !keep_going() {
                     return Err(DiskSearchError::Stopped);
                 }
@@ -268,7 +324,12 @@ impl<'a> Search<'a> {
                     self.keep_well_paired(probe, left);
                 }
                 probe.pairs.sort_unstable_by_key(|pair| (pair.row, pair.posting));
+                probe.pairs.shrink_to_fit();
+                (done, held) = (done + 1, held + probe.pairs.len());
             }
+            let all = probes.iter().map(|probe| probe.pairs.capacity()).sum();
+            self.effort.most_pairs = self.effort.most_pairs.max(all);
+            self.put_off.extend(probes.drain(done..).map(|probe| probe.afresh()));
             if round == 0 {
                 self.read_rows(probes)?;
             }
@@ -278,12 +339,12 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn read_pairs(&mut self, probe: &mut Probe<'_>, round: usize) -> Result<()> {
+    fn read_pairs(&mut self, probe: &mut Probe<'a>, round: usize) -> Result<()> {
         let (file, first_page) = (&*probe.within.file, probe.group.first_page as usize);
         for sought in &self.rounds[round].0 {
             let (numbers, query_weight) = (probe.pages_of(sought), sought.weight as u8);
             let (low, high) = (*sought.positions.start(), *sought.positions.end());
-            self.pages_read += numbers.len();
+            self.effort.pages_read += numbers.len();
             for (page, number) in file.read(numbers.clone(), &mut self.pages)?.iter().zip(numbers) {
                 let first = (number - first_page) * PAGE_WORDS;
                 for (peak, row, place) in postings(page, file.starts[number], low) {
@@ -294,6 +355,11 @@ impl<'a> Search<'a> {
                     } else if position >= low && is_set(&probe.open, row) {
                         probe.pairs.push(Pair { row, query_weight, posting, peak });
                     }
+                }
+                while probe.pairs.len() > self.room
+                    && let Some(later) = probe.split_off()
+                {
+                    self.put_off.push(later);
                 }
             }
         }
@@ -328,7 +394,7 @@ impl<'a> Search<'a> {
             for pairs in probe.pairs.chunk_by(by_page) {
                 let page = probe.page_of_row(pairs[0].row);
                 let rows = Row::all_of(&file.read(page..page + 1, &mut self.pages)?[0]);
-                self.pages_read += 1;
+                self.effort.pages_read += 1;
                 for nth in pairs.chunk_by(|a, b| a.row == b.row).map(|pairs| pairs[0].row) {
                     let row = rows[usize::from(nth) % PAGE_ROWS];
                     if numbers.get(row.member as usize).is_some_and(Option::is_some)

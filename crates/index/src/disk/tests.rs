@@ -81,7 +81,7 @@ proptest! {
     fn matches_equal_brute_force_through_merges_purges_and_restarts(
         deposits in vec(vec(spectrum(), 1..700), 1..7),
         (queries, options) in (vec(spectrum(), 8), options()),
-        group in select(&[16, 600, 1 << 15][..]),
+        (group, disk_search_pairs) in (select(&[16, 600, 1 << 15][..]), select(&[40, 3000, 1 << 18][..])),
         (merges, purged, left_out) in (0..4, 0..7u32, 0..7u32),
     ) {
         let folder = tempfile::tempdir().unwrap();
@@ -89,7 +89,8 @@ proptest! {
         deposits.iter().zip(1..).for_each(|(spectra, number)| add(&index, number, spectra));
         (0..merges).for_each(|_| _ = index.merge_step().unwrap());
         index.retain(|it| *it != key(purged)).unwrap();
-        let index = DiskIndex::open(folder.path(), tuning(group)).unwrap();
+        let tuning = Tuning { disk_search_pairs, ..tuning(group) };
+        let index = DiskIndex::open(folder.path(), tuning).unwrap();
 
         let held = || deposits.iter().zip(1..).filter(|it| it.1 != purged);
         prop_assert_eq!(index.deposits(), held().map(|it| key(it.1)).collect());
@@ -138,9 +139,25 @@ fn most_pages_stay_unread_and_a_spectrum_takes_under_a_byte_of_memory() {
     let index = DiskIndex::open(folder.path(), Tuning::default()).unwrap();
     add(&index, 1, &spectra[1..]);
     let (scope, size) = (index.scope([(key(1), 1)].into_iter()).unwrap(), index.size());
-    let pages = scope.all_matches(&sightings(), &spectra[0], &mut || true, |_| panic!()).unwrap();
+    let pages = scope
+        .all_matches(&sightings(), &spectra[0], &mut || true, |_| panic!())
+        .unwrap()
+        .pages_read;
     assert!(pages as u64 * 4096 < size.disk_bytes / 20, "{pages} pages of {size:?}");
     assert!(size.memory_bytes < size.spectra, "{size:?}");
+}
+
+#[test]
+fn a_search_among_copies_of_its_spectrum_holds_few_pairs_and_counts_each_copy_once() {
+    let (folder, query) = (tempfile::tempdir().unwrap(), unrelated(1).remove(0));
+    let tuning = Tuning { disk_search_pairs: 10_000, ..tuning(1000) };
+    let index = DiskIndex::open(folder.path(), tuning).unwrap();
+    add(&index, 1, &vec![query.clone(); 8000]);
+    let (scope, mut found) = (index.scope([(key(1), 1)].into_iter()).unwrap(), Vec::new());
+    let effort = scope.all_matches(&sightings(), &query, &mut || true, |it| found.push(it.index));
+    found.sort_unstable();
+    assert!(found.into_iter().eq(0..8000));
+    assert!(effort.unwrap().most_pairs <= 4 * tuning.disk_search_pairs, "{effort:?}");
 }
 
 #[test]
@@ -210,7 +227,10 @@ fn a_purge_that_cannot_write_drops_the_whole_file() {
     [1, 2].into_iter().for_each(|number| add(&index, number, &spectra));
     assert!(index.merge_step().unwrap());
     std::os::unix::fs::symlink("/dev/full", folder.path().join("00000006.draft")).unwrap();
+    let (alarm, alarms) = std::sync::mpsc::channel();
+    index.on_damage(move || alarm.send(()).unwrap());
     index.retain(|it| *it != key(1)).unwrap();
+    assert_eq!(alarms.try_iter().count(), 1, "the owner must add the other deposit again");
     assert_eq!(search(&index, &[2], &sightings(), &spectra[3]), Err(DiskSearchError::Lacking));
     assert_eq!(files_in(folder.path()).len(), 0);
 }
