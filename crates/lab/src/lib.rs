@@ -45,6 +45,7 @@ use crate::curators::context::{CuratorApi, Curators};
 use crate::driver::Driver;
 use crate::health::LabMonitor;
 use crate::machine::{Boot, Event};
+pub use crate::memory::release_memory_by;
 use crate::replication::peer::Peer;
 use crate::replication::{budgets, notices};
 use crate::search_log::SearchLog;

@@ -1,17 +1,12 @@
 //! From one deposit's entries to its part of both indexes.
 
-use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{Scope, ScopedJoinHandle};
 
 use index::{DiskBuilder, DiskDraft, ReadingId, SegmentBuilder, Staged};
 use spectra::DepositEntry;
 
 use crate::Digest;
-
-/// Entries are handed over once they have so many peaks. An entry's texts weigh as much as some.
-const BATCH_PEAKS: usize = 32 << 10;
-const TEXT_PEAKS: usize = 32;
-const BATCHES_AHEAD: usize = 4;
+use crate::handover::{CHUNK_PEAKS, Handover, handover, weight_of};
 
 pub(crate) struct DepositBuilder {
     identified: SegmentBuilder,
@@ -60,52 +55,43 @@ impl DepositBuilder {
 pub(crate) struct BuilderThread<'scope, 'env> {
     threads: &'scope Scope<'scope, 'env>,
     waiting: Option<DepositBuilder>,
-    running: Option<(SyncSender<Vec<DepositEntry>>, ScopedJoinHandle<'scope, DepositBuilder>)>,
-    batch: Vec<DepositEntry>,
+    running: Option<(Handover<DepositEntry>, ScopedJoinHandle<'scope, DepositBuilder>)>,
+    /// So far.
     peaks: usize,
 }
 
 impl<'scope, 'env> BuilderThread<'scope, 'env> {
     pub fn new(threads: &'scope Scope<'scope, 'env>, builder: DepositBuilder) -> Self {
-        Self { threads, waiting: Some(builder), running: None, batch: Vec::new(), peaks: 0 }
+        Self { threads, waiting: Some(builder), running: None, peaks: 0 }
     }
 
     /// Says whether further entries are of any use.
     pub fn push(&mut self, entry: DepositEntry) -> bool {
-        self.peaks += entry.spectrum().mz.len() + TEXT_PEAKS;
-        if let Some(builder) = self.waiting.as_mut().filter(|_| self.peaks < BATCH_PEAKS) {
+        let peaks = weight_of(&entry);
+        self.peaks += peaks;
+        if let Some(builder) = self.waiting.as_mut().filter(|_| self.peaks < CHUNK_PEAKS) {
             builder.push(&entry);
             return !builder.has_failed();
         }
-        self.batch.push(entry);
-        if self.peaks < BATCH_PEAKS {
-            return true;
-        }
         if let Some(mut builder) = self.waiting.take() {
-            let (sender, batches) = sync_channel::<Vec<_>>(BATCHES_AHEAD);
+            let (giver, mut entries) = handover();
             let work = move || {
-                while let Some(batch) = batches.recv().ok().filter(|_| !builder.has_failed()) {
-                    batch.iter().for_each(|entry| builder.push(entry));
+                while let Some(entry) = entries.next().filter(|_| !builder.has_failed()) {
+                    builder.push(&entry);
                 }
                 builder
             };
-            self.running = Some((sender, self.threads.spawn(work)));
+            self.running = Some((giver, self.threads.spawn(work)));
         }
-        self.peaks = 0;
-        let batch = std::mem::take(&mut self.batch);
-        self.running.as_ref().is_some_and(|(sender, _)| sender.send(batch).is_ok())
+        self.running.as_mut().is_some_and(|(giver, _)| giver.push(entry, peaks))
     }
 
     /// With all entries, unless it has failed.
     pub fn join(self) -> DepositBuilder {
-        let joined = self.running.map(|(sender, thread)| {
-            drop(sender);
+        let joined = self.running.map(|(giver, thread)| {
+            drop(giver);
             thread.join().expect("building does not panic")
         });
-        let mut builder = joined.or(self.waiting).expect("it waits or runs");
-        if !builder.has_failed() {
-            self.batch.iter().for_each(|entry| builder.push(entry));
-        }
-        builder
+        joined.or(self.waiting).expect("it waits or runs")
     }
 }

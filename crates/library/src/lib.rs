@@ -14,6 +14,7 @@ mod error;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;
+pub mod handover;
 mod library;
 mod log;
 mod shared_memory;

@@ -1,37 +1,27 @@
 //! Parsing a large file on a second thread, while its earlier entries are being saved.
 
-use std::sync::mpsc::sync_channel;
 use std::thread::Scope;
 
+use library::handover::{handover, weight_of};
 use spectra::TracedEntry;
-
-/// Entries are handed over once they weigh so many peaks. An entry's texts weigh as much as some.
-const CHUNK_PEAKS: usize = 32 << 10;
-const TEXT_PEAKS: usize = 32;
-const CHUNKS_AHEAD: usize = 4;
 
 /// The same items, up to the first error. Reading stops once they are dropped.
 pub fn read_ahead<'scope, Failure: Send + 'scope>(
     threads: &'scope Scope<'scope, '_>,
     entries: impl Iterator<Item = Result<TracedEntry, Failure>> + Send + 'scope,
 ) -> impl Iterator<Item = Result<TracedEntry, Failure>> {
-    let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
+    let (mut giver, taken) = handover();
     let reading = threads.spawn(move || {
-        let (mut chunk, mut peaks) = (Vec::new(), 0);
         for entry in entries {
-            chunk.push(entry);
-            let Some(Ok(TracedEntry { entry, .. })) = chunk.last() else { break };
-            peaks += entry.spectrum().mz.len() + TEXT_PEAKS;
-            if peaks >= CHUNK_PEAKS {
-                sender.send(std::mem::take(&mut chunk)).ok()?;
-                peaks = 0;
+            let peaks = entry.as_ref().ok().map(|traced| weight_of(&traced.entry));
+            if !giver.push(entry, peaks.unwrap_or(0)) || peaks.is_none() {
+                break;
             }
         }
-        sender.send(chunk).ok()
     });
     // A reader that has died must not pass for the end of the file.
     let end = std::iter::once_with(move || reading.join().expect("reading does not panic"));
-    chunks.into_iter().flatten().chain(end.filter_map(|_| None))
+    taken.chain(end.filter_map(|()| None))
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@ mod searches;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use index::{MemoryUse, Room};
@@ -29,6 +29,21 @@ const CHECK_EVERY: Duration = Duration::from_secs(60);
 /// Peers refuse deposits by the last review, so a node that has warned must notice new room soon.
 const CHECK_WHILE_WARNING: Duration = Duration::from_secs(1);
 const ADVICE: &str = "give the node more memory, or withdraw deposits";
+
+static RELEASE: OnceLock<fn()> = OnceLock::new();
+
+/// Names what hands the unused memory of this process's allocator back to the system.
+pub fn release_memory_by(release: fn()) {
+    let _ = RELEASE.set(release);
+}
+
+/// The system counts the allocator's leftovers as used, so nothing is refused before they are gone.
+fn after_release<T, Refusal>(ask: impl Fn() -> Result<T, Refusal>) -> Result<T, Refusal> {
+    ask().or_else(|_| {
+        RELEASE.get().inspect(|release| release());
+        ask()
+    })
+}
 
 pub struct MemoryWatch {
     setting: Option<u64>,
@@ -90,13 +105,14 @@ impl MemoryWatch {
 
     pub fn room_for_new_deposit(self: &Arc<Self>) -> Room {
         let own = self.clone();
-        let check = move || match own.fullness(&own.budget()) {
+        let ask = move || match own.fullness(&own.budget()) {
             Fullness { share: 1.0.., reason } => Err(format!(
                 "the lab's memory has no room for this deposit, so nothing was saved ({reason}). \
                  Searches go on. Its operator must {ADVICE}"
             )),
             _ => Ok(()),
         };
+        let check = move || after_release(&ask);
         match self.may_grow_onto_disk && check().is_ok() {
             true => self.room_to_grow(),
             false => Room::new(check),
@@ -120,11 +136,13 @@ impl MemoryWatch {
 
     fn or_disk(self: &Arc<Self>, room: Room) -> Room {
         let own = self.clone();
-        room.or_disk(move || own.budget().spare_when_outgrown().map_err(too_small))
+        room.or_disk(move || {
+            after_release(|| own.budget().spare_when_outgrown().map_err(too_small))
+        })
     }
 
     pub fn check_room_for(&self, bytes: u64) -> Result<(), String> {
-        self.budget().lacking(bytes).map(too_small).map_or(Ok(()), Err)
+        after_release(|| self.budget().lacking(bytes).map(too_small).map_or(Ok(()), Err))
     }
 
     fn fullness(&self, budget: &Budget) -> Fullness {
@@ -213,4 +231,21 @@ fn outgrown(MemoryUse { mapped, on_disk, .. }: MemoryUse, is_full: bool) -> Opti
              from the disk, exactly but more slowly{deposits}"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn only_a_refusal_releases_memory_and_is_asked_again() {
+        thread_local!(static RELEASES: Cell<u32> = const { Cell::new(0) });
+        release_memory_by(|| RELEASES.set(RELEASES.get() + 1));
+        let room_after =
+            |releases| after_release(|| (RELEASES.get() >= releases).then_some(()).ok_or(()));
+        assert_eq!((room_after(0), RELEASES.get()), (Ok(()), 0));
+        assert_eq!((room_after(1), room_after(3)), (Ok(()), Err(())));
+    }
 }
