@@ -65,6 +65,11 @@ pub fn ailments(lab: &Lab) -> Vec<Ailment> {
         }),
         lab.link_health.problem().map(|text| Ailment::new(Cause::NoLeaf, text)),
         unready(&status),
+        storage.library.unidentified_failure().map(|reason| {
+            let summary =
+                "it cannot index some unidentified spectra, and so is behind for sightings";
+            Ailment::new(Cause::Stuck, summary).detailed(format!("{summary}: {reason}"))
+        }),
     ];
     let mut kept = Vec::<Ailment>::new();
     for ailment in all.into_iter().flatten() {

@@ -53,6 +53,7 @@ pub struct Library {
     pub(crate) unidentified: Arc<DiskIndex>,
     /// Held while that gains a deposit from the log, so that a purge misses none.
     pub(crate) tending: Mutex<()>,
+    pub(crate) unidentified_failure: Mutex<Option<String>>,
     /// On the folder of an index in shared memory.
     pub(crate) index_lock: Option<File>,
     /// Segments of deposits that are durable and wait for their numbers.
@@ -85,6 +86,7 @@ impl Library {
             index,
             unidentified,
             tending: Mutex::default(),
+            unidentified_failure: Mutex::default(),
             index_lock: None,
             staged: Mutex::default(),
             prefilled: Mutex::default(),

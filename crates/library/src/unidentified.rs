@@ -25,9 +25,13 @@ impl Library {
         self.log.manifest_of(digest).is_some_and(|it| it.spectra > it.unidentified)
     }
 
-    /// Drops what is of no more use, or merges, or adds one deposit. It says whether there may be
-    /// more to do. `on_failed_file` hears of a deposit whose file in the log could not be read.
-    pub fn tend_unidentified(&self, on_failed_file: impl FnOnce(Digest)) -> Result<bool, Error> {
+    /// Drops what is of no more use, or merges if it may, or adds one deposit. It says whether there
+    /// may be more to do. `on_failed_file` hears of a deposit whose file in the log could not be read.
+    pub fn tend_unidentified(
+        &self,
+        may_merge: bool,
+        on_failed_file: impl FnOnce(Digest),
+    ) -> Result<bool, Error> {
         let _tending = self.tending.lock().unwrap();
         let snapshot = self.index().snapshot();
         let wanted: HashMap<_, _> = snapshot.deposits_with_unidentified().map(|it| it.0).collect();
@@ -43,12 +47,27 @@ impl Library {
             return Ok(true);
         }
         // A disk that has no room for a merge may have some for a deposit.
-        let merged = self.unidentified.merge_step();
+        let merged = if may_merge { self.unidentified.merge_step() } else { Ok(false) };
         let mut lacking =
             wanted.into_iter().filter(|key| !held.contains(key) && self.holds(&key.0));
-        let Some(key) = lacking.next().filter(|_| !matches!(merged, Ok(true))) else {
-            return Ok(merged?);
+        let outcome = match lacking.next() {
+            Some(_) if matches!(merged, Ok(true)) => return Ok(true),
+            key => key.map(|key| self.add_unidentified(key, on_failed_file)).transpose(),
         };
+        *self.unidentified_failure.lock().unwrap() = outcome.as_ref().err().map(Error::to_string);
+        Ok(outcome?.is_some() || merged?)
+    }
+
+    /// Why the last try could not add a deposit that sightings wait for. It does not block.
+    pub fn unidentified_failure(&self) -> Option<String> {
+        self.unidentified_failure.lock().unwrap().clone()
+    }
+
+    fn add_unidentified(
+        &self,
+        key: DepositKey,
+        on_failed_file: impl FnOnce(Digest),
+    ) -> Result<(), Error> {
         let mut builder = self.unidentified.builder();
         let replayed = self.log.replay(&key.0, |traced| {
             if let DepositEntry::Unidentified { index, spectrum } = &traced.entry {
@@ -57,7 +76,7 @@ impl Library {
         });
         let reading = id_of(replayed.inspect_err(|_| on_failed_file(key.0))?.provenance);
         match builder.finish(key)?.filter(|_| reading == key.1) {
-            Some(draft) => Ok(self.unidentified.add(draft).map(|()| true)?),
+            Some(draft) => Ok(self.unidentified.add(draft)?),
             None => Err(Damage::OtherReading.into()),
         }
     }

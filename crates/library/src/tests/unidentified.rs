@@ -47,7 +47,7 @@ fn deposit(library: &Library, seed: u8, count: u32) {
 }
 
 fn tend(library: &Library) {
-    while library.tend_unidentified(|_| ()).unwrap() {}
+    while library.tend_unidentified(true, |_| ()).unwrap() {}
 }
 
 /// In the main index, those that it knows to be unidentified, and those on the disk.
@@ -105,8 +105,23 @@ fn either_index_comes_back_without_the_other_being_built_again() {
     fs::write(folder.path().join("log").join(crate::hex(&digest(2)) + ".deposit"), "rot").unwrap();
     let (library, mut failed) = (Library::open(folder.path()).unwrap(), Vec::new());
     assert_eq!(counts(&library), [300, 600, 0]);
-    while library.tend_unidentified(|it| failed.push(it)).unwrap_or(true) {}
+    while library.tend_unidentified(true, |it| failed.push(it)).unwrap_or(true) {}
     assert_eq!((counts(&library), failed), ([300, 600, 400], vec![digest(2)]));
+}
+
+#[test]
+fn a_deposit_that_could_not_be_added_is_reported_until_a_try_without_merges_adds_it() {
+    let folder = tempdir().unwrap();
+    deposit(&Library::open(folder.path()).unwrap(), 1, 300);
+    let files = folder.path().join("index/unidentified");
+    fs::remove_dir_all(&files).unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    fs::write(&files, "in the way").unwrap();
+    assert!(library.tend_unidentified(true, |_| ()).is_err());
+    assert!(library.unidentified_failure().is_some());
+    fs::remove_file(&files).unwrap();
+    assert!(library.tend_unidentified(false, |_| ()).unwrap());
+    assert_eq!((counts(&library), library.unidentified_failure()), ([100, 200, 200], None));
 }
 
 #[test]
