@@ -29,11 +29,13 @@ impl EntriesDigest {
         self.buffer.extend_from_slice(peptide.as_bytes());
         self.buffer.extend_from_slice(usi.as_bytes());
         for values in [&[spectrum.precursor_mz][..], &spectrum.mz, &spectrum.intensity] {
-            self.buffer.extend(values.iter().flat_map(|value| value.to_le_bytes()));
-        }
-        if self.buffer.len() >= BUFFER_BYTES {
-            self.hasher.update(&self.buffer);
-            self.buffer.clear();
+            for values in values.chunks(BUFFER_BYTES / size_of::<f64>()) {
+                self.buffer.extend(values.iter().flat_map(|value| value.to_le_bytes()));
+                if self.buffer.len() >= BUFFER_BYTES {
+                    self.hasher.update(&self.buffer);
+                    self.buffer.clear();
+                }
+            }
         }
     }
 
