@@ -240,16 +240,24 @@ fn describe_down(message: &Down) -> Value {
 }
 
 fn other_frames() -> Vec<Vec<u8>> {
-    let piece = pieces::cut(&mut b"reply".to_vec().into());
-    vec![notice_frame::encode(b"notice").to_vec(), piece.to_vec(), pieces::TAKEN.to_vec()]
+    let reply = pieces::REPLY.cut(&mut b"reply".to_vec().into());
+    let outline = pieces::OUTLINE.cut(&mut b"outline".to_vec().into());
+    let notice = notice_frame::encode(b"notice");
+    [&notice, &reply, pieces::TAKEN, &outline, pieces::OUTLINE_ABANDONED].map(<[u8]>::to_vec).into()
 }
 
 fn read_other(frame: &[u8]) -> Option<Reading> {
     if let Some(notice) = notice_frame::decode(frame) {
         Some((json!({"Notice": notice}), notice_frame::encode(notice).to_vec()))
     } else if pieces::is_piece(frame) {
-        let mut whole = pieces::Joiner::default().add(frame).ok()??;
-        Some((json!({"LastPiece": whole[..]}), pieces::cut(&mut whole).to_vec()))
+        let pieces::Joined::Frame(mut whole) = pieces::Joiner::default().add(frame).ok()? else {
+            return Some((json!("OutlineAbandoned"), pieces::OUTLINE_ABANDONED.to_vec()));
+        };
+        let (name, kind) = match pieces::OUTLINE.has(frame) {
+            true => ("LastOfOutline", pieces::OUTLINE),
+            false => ("LastPiece", pieces::REPLY),
+        };
+        Some((json!({name: whole[..]}), kind.cut(&mut whole).to_vec()))
     } else {
         (frame == pieces::TAKEN).then(|| (json!("Taken"), frame.to_vec()))
     }

@@ -35,7 +35,7 @@ async fn reply_to(
         let mut frame = receiver.next().await.unwrap().unwrap();
         if pieces::is_piece(&frame) {
             sender.try_send(pieces::TAKEN.into()).unwrap();
-            let Some(whole) = joiner.add(&frame).unwrap() else { continue };
+            let pieces::Joined::Frame(whole) = joiner.add(&frame).unwrap() else { continue };
             frame = whole;
         }
         for message in wire::decode_up(&frame) {

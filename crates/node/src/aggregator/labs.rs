@@ -9,6 +9,7 @@ use bytes::Bytes;
 use directory::Offence;
 use net::{Connection, FrameReceiver, FrameSender, Received, striped};
 use parking_lot::Mutex;
+use search::pieces::Joined;
 use search::wire::{self, WireError};
 use search::{Aggregator, ChildId, InboundLimit, Up, UplinkRation, notice_frame, pieces};
 use spectra::LabId;
@@ -128,25 +129,32 @@ impl LabLinks {
         while let Some(received) = receiver.next_or_part().await? {
             // The lab itself lets other frames overtake one that it sends in pieces.
             let may_wait = matches!(&received, Received::Frame(frame) if pieces::is_piece(frame));
-            let whole = match received {
+            let joined = match received {
                 Received::Frame(piece) if pieces::is_piece(&piece) => {
                     sender.send_or_close(Bytes::from_static(pieces::TAKEN));
                     joiner.add(&piece)?
                 }
-                Received::Frame(frame) => Some(frame),
-                _ => None,
+                Received::Frame(frame) => Joined::Frame(frame),
+                _ => Joined::Part,
             };
-            let Some(frame) = whole else {
+            if joined == Joined::Part {
                 self.driver.hear_part_of_frame(child);
                 continue;
-            };
+            }
             let _turn = tokio::select! {
                 biased;
                 turn = share.turn.lock() => turn,
                 () = sender.closed() => break,
             };
             let aside = may_wait.then_some(&mut aside);
-            if let Some(wait) = self.take_in(frame, child, share, aside).await? {
+            let wait = match joined {
+                Joined::Frame(frame) => self.take_in(frame, child, share, aside).await?,
+                Joined::Abandoned(bytes) => {
+                    share.limit.lock().admit_frame(bytes, &mut [], Instant::now())
+                }
+                Joined::Part => None,
+            };
+            if let Some(wait) = wait {
                 self.driver.note_offence(lab, Offence::Flooding);
                 tokio::time::sleep(wait).await;
             }

@@ -1,42 +1,83 @@
 //! A lab sends a long reply in pieces, so that its other frames can go between them. The leaf
 //! answers each piece with [`TAKEN`], by which the lab keeps the link's queue short.
+//!
+//! From level 18 on, a long outline goes in pieces of its own kind, between those of the replies.
+
+use std::mem::take;
 
 use bytes::Bytes;
 
-use super::wire::{FULL_FRAME_BYTES, WireError};
+use super::wire::{FULL_FRAME_BYTES, MAX_FRAME_BYTES, WireError};
 
 /// The whole of a frame from a leaf. A frame's first byte says what kind it is.
 pub const TAKEN: &[u8] = &[0xFD];
-const MORE: u8 = 0xFE;
-const LAST: u8 = 0xFF;
-/// Every piece but the last has this size.
-const PIECE_BYTES: usize = 32 << 10;
+/// The whole of a frame from a lab: the rest of its outline will not come. It counts as a piece.
+pub const OUTLINE_ABANDONED: &[u8] = &[0xF9];
 
-/// Takes the next piece off a frame.
-pub fn cut(rest: &mut Bytes) -> Bytes {
-    let piece = rest.split_to(rest.len().min(PIECE_BYTES));
-    [&[if rest.is_empty() { LAST } else { MORE }], &piece[..]].concat().into()
+/// One kind of long frame.
+pub struct Kind {
+    more: u8,
+    last: u8,
+    /// Every piece but the last has this size.
+    piece_bytes: usize,
+    most_bytes: usize,
 }
 
-pub fn is_piece(frame: &[u8]) -> bool {
-    matches!(frame, [MORE | LAST, ..])
-}
+pub const REPLY: Kind =
+    Kind { more: 0xFE, last: 0xFF, piece_bytes: 32 << 10, most_bytes: FULL_FRAME_BYTES };
+/// It can take a thin line many seconds, in which no reply should wait long behind a piece.
+pub const OUTLINE: Kind =
+    Kind { more: 0xFA, last: 0xFB, piece_bytes: 8 << 10, most_bytes: MAX_FRAME_BYTES };
 
-/// The pieces so far of one link's long frame.
-#[derive(Default)]
-pub struct Joiner(Vec<u8>);
+impl Kind {
+    /// Takes the next piece off a frame.
+    pub fn cut(&self, rest: &mut Bytes) -> Bytes {
+        let piece = rest.split_to(rest.len().min(self.piece_bytes));
+        [&[if rest.is_empty() { self.last } else { self.more }], &piece[..]].concat().into()
+    }
 
-impl Joiner {
-    /// Returns the whole frame with its last piece.
-    pub fn add(&mut self, piece: &[u8]) -> Result<Option<Bytes>, WireError> {
-        let (&kind, bytes) = piece.split_first().ok_or(WireError::Malformed)?;
-        if kind == MORE && bytes.len() != PIECE_BYTES
-            || self.0.len() + bytes.len() > FULL_FRAME_BYTES
+    pub fn has(&self, frame: &[u8]) -> bool {
+        frame.first().is_some_and(|tag| [self.more, self.last].contains(tag))
+    }
+
+    fn join(&self, so_far: &mut Vec<u8>, piece: &[u8]) -> Result<Joined, WireError> {
+        let (&tag, bytes) = piece.split_first().ok_or(WireError::Malformed)?;
+        if tag == self.more && bytes.len() != self.piece_bytes
+            || so_far.len() + bytes.len() > self.most_bytes
         {
             return Err(WireError::Malformed);
         }
-        self.0.extend_from_slice(bytes);
-        Ok((kind == LAST).then(|| std::mem::take(&mut self.0).into()))
+        so_far.extend_from_slice(bytes);
+        Ok(if tag == self.last { Joined::Frame(take(so_far).into()) } else { Joined::Part })
+    }
+}
+
+pub fn is_piece(frame: &[u8]) -> bool {
+    REPLY.has(frame) || OUTLINE.has(frame) || frame == OUTLINE_ABANDONED
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Joined {
+    Part,
+    Frame(Bytes),
+    /// So many bytes have come in vain.
+    Abandoned(usize),
+}
+
+/// The pieces so far of one link's long frames.
+#[derive(Default)]
+pub struct Joiner {
+    reply: Vec<u8>,
+    outline: Vec<u8>,
+}
+
+impl Joiner {
+    pub fn add(&mut self, piece: &[u8]) -> Result<Joined, WireError> {
+        match piece {
+            OUTLINE_ABANDONED => Ok(Joined::Abandoned(take(&mut self.outline).len())),
+            _ if OUTLINE.has(piece) => OUTLINE.join(&mut self.outline, piece),
+            _ => REPLY.join(&mut self.reply, piece),
+        }
     }
 }
 
@@ -46,9 +87,12 @@ mod tests {
 
     #[test]
     fn pieces_that_are_short_or_never_end_are_refused() {
-        assert_eq!(Joiner::default().add(&[MORE, 1]), Err(WireError::Malformed));
-        let (mut joiner, piece) = (Joiner::default(), [MORE; 1 + PIECE_BYTES]);
-        (0..FULL_FRAME_BYTES / PIECE_BYTES).for_each(|_| assert_eq!(joiner.add(&piece), Ok(None)));
-        assert_eq!(joiner.add(&piece), Err(WireError::Malformed));
+        for Kind { more, piece_bytes, most_bytes, .. } in [REPLY, OUTLINE] {
+            assert_eq!(Joiner::default().add(&[more, 1]), Err(WireError::Malformed));
+            let (mut joiner, piece) = (Joiner::default(), vec![more; 1 + piece_bytes]);
+            (0..most_bytes / piece_bytes)
+                .for_each(|_| assert_eq!(joiner.add(&piece), Ok(Joined::Part)));
+            assert_eq!(joiner.add(&piece), Err(WireError::Malformed));
+        }
     }
 }

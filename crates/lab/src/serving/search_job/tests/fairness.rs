@@ -54,7 +54,8 @@ fn a_standard_search_that_overruns_is_set_aside_and_still_answered() {
     assert!(replies[0] == Reply::set_aside(1));
     assert_eq!(replies[1].outcomes[..], [(0, Outcome::Covered)]);
     // Without a time limit, since a costly thread gives way to all else on the machine.
-    let frame = pieces::Joiner::default().add(&long.recv().unwrap()).unwrap().unwrap();
+    let joined = pieces::Joiner::default().add(&long.recv().unwrap());
+    let Ok(pieces::Joined::Frame(frame)) = joined else { panic!("no whole frame") };
     let Some(Ok(Up::Reply(reply))) = search::wire::decode_up(&frame).next() else {
         panic!("no reply")
     };
