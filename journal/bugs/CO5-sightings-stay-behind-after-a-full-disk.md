@@ -1,6 +1,6 @@
 # CO5: After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again
 
-It is open. Found in 0.5.0 by the tester of the core.
+It is fixed. Found in 0.5.0 by the tester of the core.
 
 ## How it shows, and why
 
@@ -10,9 +10,17 @@ It is open. Found in 0.5.0 by the tester of the core.
   The other six came back 28 s after the disk had room. That wait grows with the fault, up to 300 s.
 - **Cause.** `DiskIndex::retain` (`crates/index/src/disk/mod.rs`) drops the whole file, and raises no alarm. If the eraser does that (`purge_index` in `crates/lab/src/driver/effects.rs`), `tend_forever` (`crates/lab/src/chores/unidentified.rs`) has already gone back to sleep, and wakes only for a change of `searchable` or for damage.
   If the chore does it itself, it backs off from 1 to 300 s, and during that pause it does not listen to `searchable` either.
-- **A sound fix.** Wake the chore whenever a file is dropped, and whenever a sighting meets `Lacking`. Back off only for merges, and try a lacking deposit every second or two. Let `/healthz` say that sightings are `behind`.
-- **Probe.** `sightings_stay_behind_after_a_full_disk.py` (it rests on timing only for the second half)
+
+## Fix
+
+A dropped file raises the alarm that damage does, which wakes the chore. After a failure only merges back off. A deposit that the index lacks is tried again after a second, and as long again as the last try took.
+While the last try has failed, `/healthz` and `status` say that the node is behind for sightings, and why.
 
 ## Tests
 
-[`sightings_stay_behind_after_a_full_disk`](../../checks/probes/coverage/sightings_stay_behind_after_a_full_disk.py) is expected to fail.
+`a_purge_that_cannot_write_drops_the_whole_file` requires the alarm, and `a_deposit_that_could_not_be_added_is_reported_until_a_try_without_merges_adds_it` the report.
+Only the probe holds the pauses. In it all eight labs are back within a second.
+
+## Cost
+
+While the disk stays full, the tries take up to half of one thread of low priority. A deposit whose indexing takes longer than five seconds is back only after that time.
