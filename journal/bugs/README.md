@@ -42,7 +42,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO2, CL17 | [`--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal](CO2-whole-run-doubles-another-deposit.md) |
 | CO3, CL16 | [A bare `--replace` with `--keep-unidentified` erases the deposit of another table or run of the same file](CO3-whole-run-takes-another-tables-deposit.md) |
 | CO4 | [A withdrawal leaves the whole run on the disk, if its upload without a table was set aside](CO4-withdrawal-leaves-the-whole-run.md) |
-| CO5 | [After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again](CO5-sightings-stay-behind-after-a-full-disk.md) |
 | CO6, CL18 | [A late upload of labels withdraws and erases a later deposit](CO6-late-labels-erase-a-later-deposit.md) |
 | CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
 | CO8 | [Two unrelated whole runs pass for copies if each has a scan with the same few peaks](CO8-stray-peak-makes-two-runs-one.md) |
@@ -156,8 +155,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | LI4 | [A gateway that is starved in pauses of under 100 ms answers late](LI4-starved-gateway-misdates-requests.md) |
 | LI5 | [Look-ups over a wide mesh take a gateway's memory without bound](LI5-wide-lookups-swell-a-gateway.md) |
 | LI6 | [A full port resets connections in the middle of a search, while thousands are idle](LI6-full-port-drops-running-searches.md) |
-| LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
-| LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
 | LI9 | [Spectra at the limit of peaks take a small node far beyond its memory, and it then refuses every deposit](LI9-long-spectra-pass-a-labs-memory.md) |
 | LI10 | [One curator's large files hold up every other curator](LI10-large-uploads-hold-up-other-curators.md) |
 | LI11 | [A node that restarts after a large withdrawal answers nobody until it has hashed the whole deposit](LI11-restart-after-a-large-withdrawal-is-slow.md) |
@@ -299,6 +296,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | C12 | [a blocked researcher learnt the bins of a lab that was down](C12-unknown-guard.md) |
 | C13 | [a day's budget was granted twice by a node whose midnight came late](C13-late-midnight.md) |
 | C14 | [`status` took a lab's word for a fact](C14-status-believes-a-lab.md) |
+| CO5 | [After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again](CO5-sightings-stay-behind-after-a-full-disk.md) |
 | D1 | [a clock that slipped by 2 s removed a node for 18 minutes](D1-clock-slip.md) |
 | D2 | [an idle mesh refused most batches after a hiccup](D2-cut-outlives-its-cause.md) |
 | D3 | [refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
@@ -786,6 +784,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | L30 | [`lab watch` did not say that a deleted file might be saved](L30-watch-denies-a-file-that-is-published.md) |
 | L31 | [A hung disk beside the policy stopped the saving of budgets](L31-hung-policy-disk-gives-the-budget-back.md) |
 | L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
+| LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
+| LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
 | M1, R6 | [`results.ssl` named the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | M2 | [Gzip with empty blocks stopped a gateway for others](M2-empty-gzip-blocks-stop-a-gateway.md) |
 | M3 | [A sound blib was refused](M3-sound-blib-is-refused.md) |
