@@ -21,6 +21,7 @@ const SMALL: Tuning = Tuning {
     segment_spectra: 1024,
     disk_group_spectra: 256,
     disk_file_spectra: 4096,
+    disk_search_pairs: 1000,
 };
 
 /// One that is full now and then, so that a build can outgrow it at any step.

@@ -19,6 +19,7 @@ const TINY: Tuning = Tuning {
     segment_spectra: 256,
     disk_group_spectra: 256,
     disk_file_spectra: 4096,
+    disk_search_pairs: 1000,
 };
 const TINY_ROWS: Tuning = Tuning { fragment_index_rows: u64::MAX, ..TINY };
 
