@@ -4,8 +4,8 @@
 
 use std::time::Instant;
 
-use spectra::{DepositEntry, Spectrum};
-use spectramesh_library::{Digest, HashIndex, SpectrumHashes};
+use spectra::{DepositEntry, Spectrum, Trace, TracedEntry};
+use spectramesh_library::{Digest, HashIndex, HashSorter, SpectrumHashes};
 
 fn digest(deposit: u32) -> Digest {
     std::array::from_fn(|at| *deposit.to_le_bytes().get(at).unwrap_or(&0))
@@ -13,16 +13,17 @@ fn digest(deposit: u32) -> Digest {
 
 fn hashes(deposit: &Digest, spectra: usize) -> SpectrumHashes {
     let mut noise = blake3::Hasher::new().update(deposit).finalize_xof();
-    let (mut hashes, mut bytes) = (SpectrumHashes::default(), [0; 64]);
+    let (mut hashes, mut bytes) = (HashSorter::new(std::env::temp_dir()), [0; 64]);
     for _ in 0..spectra {
         noise.fill(&mut bytes);
         let peak =
             |at: usize| (300.0 * at as f64 + f64::from(bytes[at]), 1.0 + f64::from(bytes[8 + at]));
         let (mz, intensity) = (0..8).map(peak).unzip();
         let spectrum = Spectrum { precursor_mz: 500.0, charge: None, mz, intensity };
-        hashes.push(&DepositEntry::Unidentified { index: 0, spectrum });
+        let entry = DepositEntry::Unidentified { index: 0, spectrum };
+        hashes.push(&TracedEntry { entry, trace: Trace::default() });
     }
-    hashes
+    hashes.finish().expect("the temporary folder has room")
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -31,11 +32,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let keys = Vec::from_iter((0..count + 100).map(|it| (digest(it), None)));
     let index = HashIndex::in_folder(folder.path().to_owned());
     let time = |what: &str, deposits: &mut dyn Iterator<Item = u32>, size| {
-        let own = hashes(&digest(u32::MAX), size).sorted();
+        let own = hashes(&digest(u32::MAX), size);
         let (began, mut calls) = (Instant::now(), 0);
         for deposits in deposits {
-            let read = |it: &Digest| Ok(hashes(it, spectra).into_sample());
-            index.compare(&keys[..deposits as usize], read, &own, &[])?;
+            let read = |it: &Digest| Ok(hashes(it, spectra));
+            index.compare(&keys[..deposits as usize], read, &own)?;
             calls += 1;
         }
         println!("{what}: {:.2?}", began.elapsed() / calls);

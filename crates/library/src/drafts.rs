@@ -13,7 +13,7 @@ const COPY_BUFFER: usize = 1 << 20;
 
 pub(crate) struct Drafts {
     disk: Arc<dyn Disk>,
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// How their names begin. Other files in the folder are left alone.
     prefix: &'static str,
     /// Files that could not be removed. Any of them may hold a withdrawn deposit.

@@ -31,7 +31,7 @@ pub use format::LogLevel;
 pub use library::{DepositDraft, INDEX_FOLDER, Library};
 pub use log::LOG_FOLDER;
 pub use log::file::Manifest;
-pub use spectrum_hashes::{HashIndex, Likeness, ReadingKey, SpectrumHashes};
+pub use spectrum_hashes::{HashIndex, HashSorter, Likeness, ReadingKey, SpectrumHashes};
 
 /// Identifies a deposit within its lab. For most, it is the BLAKE3 hash of the file that was sent.
 pub type Digest = [u8; 32];

@@ -15,7 +15,7 @@ use crate::drafts::TempFile;
 use crate::format::{LogLevel, version_for};
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log};
-use crate::{Damage, Digest, EntriesDigest, Error, Manifest, SpectrumHashes};
+use crate::{Damage, Digest, EntriesDigest, Error, HashSorter, Manifest, SpectrumHashes};
 
 pub const INDEX_FOLDER: &str = "index";
 /// Within that.
@@ -286,9 +286,14 @@ impl Library {
 
     /// Those of all its entries. It reads the whole file.
     pub fn spectrum_hashes(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
-        let mut hashes = SpectrumHashes::default();
-        self.replay(digest, |it| hashes.push(&it.entry))?;
-        Ok(hashes)
+        let mut hashes = self.hash_sorter();
+        self.replay(digest, |it| hashes.push(it))?;
+        Ok(hashes.finish()?)
+    }
+
+    /// One that sorts on the library's disk.
+    pub fn hash_sorter(&self) -> HashSorter {
+        HashSorter::new(self.log.drafts.folder.clone())
     }
 
     /// Works the digest out from the log, for a deposit whose provenance has none.

@@ -8,26 +8,44 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use spectra::ShortDigest;
 
-use super::{ReadingKey, SpectrumHashes, checked, with_checksum};
+use super::column::merged;
+use super::kinds::STORED_KINDS;
+use super::set::SpectrumHashes;
+use crate::Digest;
+
+/// A deposit's digest, and that of its entries: the same files may have been read in two ways.
+pub type ReadingKey = (Digest, Option<ShortDigest>);
 
 /// A hash, and then its member and its kind in two bytes.
 type Row = [u8; 10];
 
-const KINDS: usize = 3;
-const MOST_MEMBERS: usize = u16::MAX as usize / KINDS;
-/// A table is sorted in memory. Only one of a single large deposit has many more.
+const MOST_MEMBERS: usize = u16::MAX as usize / STORED_KINDS;
+/// A draft is sorted in memory. A deposit with half as many has [a table of its own](Table::of_one).
 const MOST_ROWS: usize = 2 << 20;
 const PAGE_ROWS: usize = 409;
 const PAGE_BYTES: usize = PAGE_ROWS * size_of::<Row>() + 4;
-const FORMAT: &[u8] = b"spectrum hashes 2";
+const FORMAT: &[u8] = b"spectrum hashes 3";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Member {
     pub key: ReadingKey,
     /// How many hashes it has of each kind, and the greatest.
-    pub kinds: [(u32, u64); KINDS],
+    pub kinds: [(u32, u64); STORED_KINDS],
+}
+
+impl Member {
+    fn of(key: ReadingKey, hashes: &SpectrumHashes) -> io::Result<Member> {
+        let mut kinds = [(0, 0); STORED_KINDS];
+        for (kind, extent) in kinds.iter_mut().enumerate() {
+            let (count, mut all) = hashes.stored(kind);
+            *extent = (count as u32, all.try_fold(0, |_, hash| hash)?);
+        }
+        Ok(Member { key, kinds })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,13 +64,16 @@ pub struct TableDraft {
 }
 
 impl TableDraft {
-    /// `hashes` are [a sample](SpectrumHashes::into_sample).
-    pub fn add(&mut self, key: ReadingKey, hashes: &SpectrumHashes) {
-        for (kind, all) in hashes.0.iter().enumerate() {
-            self.rows.extend(all.iter().map(|&hash| row_of(hash, self.members.len(), kind)));
+    pub fn takes(hashes: &SpectrumHashes) -> bool {
+        hashes.stored_count() < MOST_ROWS / 2
+    }
+
+    pub fn add(&mut self, key: ReadingKey, hashes: &SpectrumHashes) -> io::Result<()> {
+        for row in rows_of(hashes, self.members.len()).flatten() {
+            self.rows.push(row_of(row?));
         }
-        let extent = |all: &Vec<u64>| (all.len() as u32, all.last().copied().unwrap_or(0));
-        self.members.push(Member { key, kinds: hashes.0.each_ref().map(extent) });
+        self.members.push(Member::of(key, hashes)?);
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,7 +94,7 @@ impl TableDraft {
     pub fn absorb(&mut self, table: &Table) -> io::Result<()> {
         for page in 0..table.summary.page_ends.len() {
             let rows = table.page(page)?;
-            let moved = |(hash, member, kind)| row_of(hash, self.members.len() + member, kind);
+            let moved = |(hash, member, kind)| row_of((hash, self.members.len() + member, kind));
             self.rows.extend(rows.iter().map(parts_of).map(moved));
         }
         self.members.extend_from_slice(table.members());
@@ -82,21 +103,7 @@ impl TableDraft {
 
     pub fn write(mut self, folder: &Path) -> io::Result<Table> {
         self.rows.sort_unstable_by_key(|row| parts_of(row).0);
-        let pages = self.rows.chunks(PAGE_ROWS);
-        let page_ends = Vec::from_iter(pages.clone().map(|it| parts_of(&it[it.len() - 1]).0));
-        fs::create_dir_all(folder)?;
-        let file = tempfile::Builder::new().prefix("table-").tempfile_in(folder)?;
-        let mut out = BufWriter::with_capacity(1 << 18, file.as_file());
-        for (rows, end) in pages.zip(&page_ends) {
-            out.write_all(&with_checksum(&end.to_le_bytes(), rows.as_flattened().to_vec()))?;
-        }
-        let summary = Summary { members: self.members, rows: self.rows.len(), page_ends };
-        let bytes = with_checksum(FORMAT, postcard::to_stdvec(&summary).map_err(io::Error::other)?);
-        out.write_all(&bytes)?;
-        out.write_all(&(bytes.len() as u32).to_le_bytes())?;
-        out.into_inner()?;
-        let (file, path) = file.keep()?;
-        Ok(Table { file, path, summary })
+        Table::write(self.members, self.rows.into_iter().map(Ok), folder)
     }
 }
 
@@ -108,6 +115,36 @@ pub struct Table {
 }
 
 impl Table {
+    /// It holds one page in memory at a time.
+    pub fn of_one(key: ReadingKey, hashes: &SpectrumHashes, folder: &Path) -> io::Result<Table> {
+        let rows = merged(rows_of(hashes, 0)).map_ok(row_of);
+        Table::write(vec![Member::of(key, hashes)?], rows, folder)
+    }
+
+    fn write(
+        members: Vec<Member>,
+        mut sorted: impl Iterator<Item = io::Result<Row>>,
+        folder: &Path,
+    ) -> io::Result<Table> {
+        fs::create_dir_all(folder)?;
+        let file = tempfile::Builder::new().prefix("table-").tempfile_in(folder)?;
+        let mut out = BufWriter::with_capacity(1 << 18, file.as_file());
+        let mut summary = Summary { members, rows: 0, page_ends: Vec::new() };
+        loop {
+            let rows: Vec<_> = sorted.by_ref().take(PAGE_ROWS).try_collect()?;
+            let Some((end, ..)) = rows.last().map(parts_of) else { break };
+            summary.rows += rows.len();
+            summary.page_ends.push(end);
+            out.write_all(&with_checksum(&end.to_le_bytes(), rows.into_flattened()))?;
+        }
+        let bytes = with_checksum(FORMAT, postcard::to_stdvec(&summary).map_err(io::Error::other)?);
+        out.write_all(&bytes)?;
+        out.write_all(&(bytes.len() as u32).to_le_bytes())?;
+        out.into_inner()?;
+        let (file, path) = file.keep()?;
+        Ok(Table { file, path, summary })
+    }
+
     pub fn open(path: PathBuf) -> io::Result<Table> {
         let file = File::open(&path)?;
         let end = file.metadata()?.len().checked_sub(4).ok_or(ErrorKind::InvalidData)?;
@@ -129,25 +166,25 @@ impl Table {
         self.summary.rows
     }
 
-    /// Visits the hash, the member and the kind of each row that has one of the `sought`, which are
-    /// sorted. It reads only the pages that may have one, and each of those once.
+    /// The `sought` are sorted hashes with their kinds. For each row that has one, it visits that
+    /// kind, and the row's member and kind. It reads only the pages that may have one, each once.
     pub fn find(
         &self,
-        mut sought: &[u64],
-        mut visit: impl FnMut(u64, usize, usize),
+        mut sought: &[(u64, usize)],
+        mut visit: impl FnMut(usize, usize, usize),
     ) -> io::Result<()> {
         let (ends, mut page) = (&self.summary.page_ends, 0);
-        while let Some(first) = sought.first() {
+        while let Some((first, _)) = sought.first() {
             page += ends[page..].partition_point(|end| end < first);
-            let Some(end) = ends.get(page) else { break };
+            let Some(&end) = ends.get(page) else { break };
             let rows = self.page(page)?;
-            for &hash in sought.iter().take_while(|hash| *hash <= end) {
+            for &(hash, own) in sought.iter().take_while(|it| it.0 <= end) {
                 let from = rows.partition_point(|row| parts_of(row).0 < hash);
                 let equal = rows[from..].iter().map(parts_of).take_while(|it| it.0 == hash);
-                equal.for_each(|(hash, member, kind)| visit(hash, member, kind));
+                equal.for_each(|(_, member, kind)| visit(own, member, kind));
             }
             // The rows of the page's last hash may go on in the next.
-            sought = &sought[sought.partition_point(|hash| hash < end)..];
+            sought = &sought[sought.partition_point(|it| it.0 < end)..];
             page += 1;
         }
         Ok(())
@@ -163,14 +200,40 @@ impl Table {
     }
 }
 
-fn row_of(hash: u64, member: usize, kind: usize) -> Row {
+/// For each stored kind: its hashes in order, each with the `member` and that kind.
+fn rows_of(
+    hashes: &SpectrumHashes,
+    member: usize,
+) -> impl Iterator<Item: Iterator<Item = io::Result<(u64, usize, usize)>>> {
+    (0..STORED_KINDS).map(move |kind| hashes.stored(kind).1.map_ok(move |it| (it, member, kind)))
+}
+
+fn row_of((hash, member, kind): (u64, usize, usize)) -> Row {
     let mut row = Row::default();
     row[..8].copy_from_slice(&hash.to_le_bytes());
-    row[8..].copy_from_slice(&((member * KINDS + kind) as u16).to_le_bytes());
+    row[8..].copy_from_slice(&((member * STORED_KINDS + kind) as u16).to_le_bytes());
     row
 }
 
 fn parts_of(&[hash @ .., low, high]: &Row) -> (u64, usize, usize) {
     let tag = usize::from(u16::from_le_bytes([low, high]));
-    (u64::from_le_bytes(hash), tag / KINDS, tag % KINDS)
+    (u64::from_le_bytes(hash), tag / STORED_KINDS, tag % STORED_KINDS)
+}
+
+fn checksum(place: &[u8], bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(place);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// `place` says where the bytes belong, so that whole but misplaced ones are caught too.
+fn with_checksum(place: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(checksum(place, &bytes));
+    bytes
+}
+
+fn checked<'a>(place: &[u8], stored: &'a [u8]) -> Option<&'a [u8]> {
+    let (bytes, sum) = stored.split_last_chunk()?;
+    (checksum(place, bytes) == *sum).then_some(bytes)
 }

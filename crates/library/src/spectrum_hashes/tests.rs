@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use spectra::Entry;
+use spectra::{DepositEntry, Entry, Spectrum, Trace, TracedEntry};
 
+use super::kinds::{TELLING_PEAKS, hashes_of, time_hash};
 use super::*;
+use crate::Digest;
 
 /// From 0 to 1, and always the same for one seed.
 fn chance(seed: [u32; 3]) -> f64 {
@@ -33,10 +35,32 @@ fn changed(mut entries: Vec<Entry>, change: impl Fn(&mut Spectrum)) -> Vec<Entry
     entries
 }
 
+/// It sorts on the disk from a few hundred spectra on. An entry with an index has that as its scan.
+fn sorter(entries: &[Entry]) -> HashSorter {
+    let mut sorter = HashSorter::new(std::env::temp_dir());
+    sorter.run_hashes = 3000;
+    for entry in entries {
+        let (scan, time) = (Some(entry.index.into()), Some(1.7 * f64::from(entry.index)));
+        let trace = Trace { id: None, scan, retention_time_s: time };
+        sorter.push(&TracedEntry { entry: DepositEntry::Identified(entry.clone()), trace });
+    }
+    sorter
+}
+
 fn hashes(entries: &[Entry]) -> SpectrumHashes {
-    let mut hashes = SpectrumHashes::default();
-    entries.iter().for_each(|entry| hashes.push(&DepositEntry::Identified(entry.clone())));
-    hashes
+    sorter(entries).finish().unwrap()
+}
+
+fn stored(hashes: &SpectrumHashes) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    hashes.write(&digest(1), &mut bytes).unwrap();
+    bytes
+}
+
+fn opened(deposit: Digest, bytes: &[u8]) -> Option<SpectrumHashes> {
+    let mut file = tempfile::tempfile().unwrap();
+    std::io::Write::write_all(&mut file, bytes).unwrap();
+    SpectrumHashes::open(&deposit, file).ok()
 }
 
 fn digest(place: usize) -> Digest {
@@ -58,11 +82,12 @@ impl Lab {
         let places = BTreeMap::from_iter((0..self.deposits.len()).map(|it| (digest(it), it)));
         let read = |it: &Digest| {
             self.reads.fetch_add(1, Relaxed);
-            Ok(hashes(&self.deposits[places[it]]).into_sample())
+            Ok(hashes(&self.deposits[places[it]]))
         };
         let keys = Vec::from_iter(places.keys().map(|it| (*it, None)));
-        let run = Vec::from_iter(run.iter().flat_map(|it| hashes_of_run(&it.spectrum)));
-        let found = index.compare(&keys, read, &hashes(file).sorted(), &run).unwrap();
+        let mut own = sorter(file);
+        run.iter().flat_map(|it| hashes_of_run(&it.spectrum)).for_each(|it| own.push_of_run(it));
+        let found = index.compare(&keys, read, &own.finish().unwrap()).unwrap();
         let found = BTreeMap::from_iter(found.iter().map(|(it, like)| (places[it], *like)));
         found.into_iter().collect()
     }
@@ -120,8 +145,10 @@ fn a_few_peaks_are_a_scan_only_with_their_peptide_or_their_precursor_and_no_peak
 fn what_a_hash_stands_for_never_changes() {
     let mz = Vec::from_iter((1..=10).map(|it| 100.25 * f64::from(it)));
     let spectrum = Spectrum { precursor_mz: 1.0, charge: None, intensity: mz.clone(), mz };
-    let hashes = [17064635402073189641, 9228715177178134770, 8595258966560872849];
+    let hashes = [17064635402073189641, 9228715177178134770, 8595258966560872849, 17615760575112945514];
     assert_eq!(hashes_of(&spectrum, "").map(|it| it.unwrap().1), hashes);
+    let trace = Trace { id: None, scan: Some(7), retention_time_s: Some(61.5) };
+    assert_eq!(time_hash(&spectrum, &trace), Some(1));
 }
 
 #[test]
@@ -138,7 +165,7 @@ fn each_deposit_is_read_once_and_the_tables_stay_few_and_small() {
     assert_eq!(lab.reads.load(Relaxed), 100);
     let sizes = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().metadata().unwrap().len());
     let sizes = Vec::from_iter(sizes);
-    assert!(sizes.len() <= 7 && sizes.iter().sum::<u64>() < 22 * 50_100, "{sizes:?}");
+    assert!(sizes.len() <= 7 && sizes.iter().sum::<u64>() < 32 * 50_100, "{sizes:?}");
     lab.deposits.truncate(90);
     assert_eq!(lab.find(&index_in(&folder), &standard, &[]).len(), 90);
 }
@@ -168,9 +195,64 @@ fn a_damaged_table_is_built_again() {
 
 #[test]
 fn stored_hashes_open_only_whole_and_for_their_own_deposit() {
-    let sample = hashes(&injection(0, 0..100)).into_sample();
-    let bytes = sample.encode(&digest(1));
-    assert_eq!(SpectrumHashes::decode(&digest(1), &bytes), Some(sample));
-    assert_eq!(SpectrumHashes::decode(&digest(2), &bytes), None);
-    assert_eq!(SpectrumHashes::decode(&digest(1), &bytes[1..]), None);
+    let bytes = stored(&hashes(&injection(0, 0..100)));
+    assert_eq!(opened(digest(1), &bytes).as_ref().map(stored), Some(bytes.clone()));
+    assert!(opened(digest(2), &bytes).is_none());
+    assert!(opened(digest(1), &bytes[1..]).is_none() && opened(digest(1), &[]).is_none());
+}
+
+#[test]
+fn hashes_that_were_sorted_on_the_disk_are_stored_as_three_sorted_lists() {
+    let entries = [injection(0, 0..4000), injection(0, 0..500)].concat();
+    let mut lists = <[Vec<u64>; 3]>::default();
+    for (kind, hash) in entries[..4000].iter().flat_map(|it| hashes_of(&it.spectrum, "")).flatten() {
+        lists[kind].push(hash);
+    }
+    lists.iter_mut().for_each(|it| it.sort_unstable());
+    lists[2].truncate(4000 / 32);
+    let (bytes, hashes) = (postcard::to_stdvec(&lists).unwrap(), hashes(&entries));
+    let sum = crc32fast::hash(&[&digest(1)[..], &bytes].concat()).to_le_bytes();
+    assert!(stored(&hashes) == [&bytes[..], &sum].concat());
+    assert!(hashes.columns.iter().all(|it| matches!(it, column::Column::File { .. })));
+}
+
+#[test]
+fn a_deposit_with_a_table_of_its_own_is_found_by_any_of_its_hashes() {
+    let (folder, deposit) = (tempfile::tempdir().unwrap(), injection(0, 0..2000));
+    table::Table::of_one((digest(1), None), &hashes(&deposit), folder.path()).unwrap();
+    let found = |file: &[Entry]| index_in(&folder).look_up(&hashes(file)).unwrap().len();
+    assert!(deposit.chunks(1).step_by(20).all(|one| found(one) == 1));
+    assert_eq!(found(&injection(1, 0..2000)), 0);
+}
+
+#[test]
+fn rounded_scans_are_known_among_many_others() {
+    let (folder, lab) = (tempfile::tempdir().unwrap(), Lab::of([injection(0, 0..2000)]));
+    let is_known = |scans, top_height: Option<f64>| {
+        let mut file = changed(injection(0, scans), |it| {
+            it.mz.iter_mut().for_each(|mz| *mz = (*mz * 1e2).round() / 1e2);
+            let highest = it.intensity.iter().copied().fold(0.0, f64::max);
+            let scale = |height: f64| top_height.map_or(height, |it| (it * height / highest).round());
+            it.intensity.iter_mut().for_each(|height| *height = scale(*height));
+        });
+        file.extend(injection(1, 0..2000));
+        lab.find(&index_in(&folder), &file, &[]) == [(0, Likeness::Scans)]
+    };
+    assert!(is_known(7..8, None) && is_known(7..10, Some(1e4)) && is_known(0..200, Some(100.0)));
+    assert!(!is_known(0..0, None));
+}
+
+#[test]
+fn scans_whose_peaks_were_picked_anew_are_known_by_their_times() {
+    let run = |number, first_scan: u32| {
+        let scans = injection(number, 0..200).into_iter().zip(first_scan..);
+        Vec::from_iter(scans.map(|(entry, index)| {
+            let spectrum = Spectrum { precursor_mz: f64::from(400 + index - first_scan), ..entry.spectrum };
+            Entry { index, spectrum, ..entry }
+        }))
+    };
+    let (folder, lab) = (tempfile::tempdir().unwrap(), Lab::of([run(0, 1)]));
+    let find = |file: &[Entry]| lab.find(&index_in(&folder), file, &[]);
+    assert_eq!(find(&run(1, 1)[50..55]), [(0, Likeness::Times)]);
+    assert_eq!(find(&run(1, 2)), []);
 }
