@@ -13,6 +13,7 @@ mod driver;
 #[doc(hidden)]
 pub mod fuzzing;
 mod health;
+mod live_hashes;
 pub mod machine;
 mod memory;
 mod niceness;
@@ -44,6 +45,7 @@ pub use crate::config::LabConfig;
 use crate::curators::context::{CuratorApi, Curators};
 use crate::driver::Driver;
 use crate::health::LabMonitor;
+use crate::live_hashes::LiveHashes;
 use crate::machine::{Boot, Event};
 pub use crate::memory::release_memory_by;
 use crate::replication::peer::Peer;
@@ -88,6 +90,7 @@ pub async fn run(
     let access =
         AccessStore::open(config, data_dir, &storage.policy_file.path, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
+    let generated = boot.to_adopt.iter().copied().collect();
     let driver = Driver::start(
         id,
         boot,
@@ -131,6 +134,8 @@ pub async fn run(
     tokio::spawn(chores::lost_records::give_back_forever(driver.clone(), directory.clone()));
     tokio::spawn(curators::bare_numbers::vouch_forever(id, driver.clone(), directory.clone()));
     tokio::spawn(chores::withdrawn_hashes::gather_forever(driver.clone()));
+    let live_hashes = LiveHashes::new(driver.clone(), generated);
+    tokio::spawn(live_hashes.clone().keep_up_forever());
     tokio::spawn(chores::log_scrub::run(driver.clone()));
     tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 
@@ -153,6 +158,7 @@ pub async fn run(
         access.clone(),
         searches.clone(),
         directory.clone(),
+        live_hashes,
     );
     let (linked, own) = (lab.clone(), endpoint.identity().clone());
     let is_revoked = Arc::new(move || linked.link_health.is_revoked(&own));

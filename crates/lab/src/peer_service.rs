@@ -107,6 +107,10 @@ impl PeerService {
             }
             Message::FollowNotices => notices::answer(&self.notices, link).await,
             Message::WantHashes(wanted) => withdrawn_hashes::answer(storage, link, wanted).await,
+            announced @ Message::HashFile(_) => {
+                withdrawn_hashes::take(storage, link, announced).await?;
+                link.send(Message::End).await
+            }
             _ => Err(LinkError::Unexpected),
         }
     }

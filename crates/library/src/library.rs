@@ -291,6 +291,11 @@ impl Library {
         Ok(hashes.finish()?)
     }
 
+    /// A file without a name on the library's disk.
+    pub fn scratch_file(&self) -> std::io::Result<File> {
+        tempfile::tempfile_in(&self.log.drafts.folder)
+    }
+
     /// One that sorts on the library's disk.
     pub fn hash_sorter(&self) -> HashSorter {
         HashSorter::new(self.log.drafts.folder.clone())

@@ -26,7 +26,7 @@ pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), Depo
         return Ok(());
     }
     let digests = withdrawn.iter().map(|(digest, _)| *digest).collect();
-    gather_hashes(api, digests, true).await?;
+    gather_hashes(api, digests).await?;
 
     let from_log = sample_reader(driver);
     // The index keeps the files' hashes, so a retry goes on where a long look has stopped.
@@ -36,7 +36,7 @@ pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), Depo
         let (mut copies, mut numbers) = (BTreeSet::new(), BTreeSet::new());
         for (digest, number) in withdrawn.iter().filter(|it| disk.withdrawn_hashes.has(&it.0)) {
             let hashes = disk.withdrawn_hashes.read(digest)?;
-            for (file, likeness) in disk.held_index.compare(&files, &from_log, &hashes, &[])? {
+            for (file, likeness) in disk.held_index.compare(&files, &from_log, &hashes)? {
                 if likeness == Likeness::Scans {
                     copies.insert(file);
                     numbers.insert(*number);

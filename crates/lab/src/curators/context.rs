@@ -20,6 +20,7 @@ use super::upload_places::UploadPlaces;
 use super::upload_progress::UploadProgress;
 use crate::access::AccessStore;
 use crate::driver::Driver;
+use crate::live_hashes::LiveHashes;
 use crate::machine::{DepositName, Refusal};
 use crate::search_log::SearchLog;
 
@@ -50,6 +51,7 @@ pub struct CuratorApi {
     pub(super) progress: UploadProgress,
     pub(super) bare_numbers: BareNumbers,
     pub(super) shared_scans: Arc<Mutex<SharedScans>>,
+    pub(super) live_hashes: Arc<LiveHashes>,
     curators: Curators,
 }
 
@@ -61,6 +63,7 @@ impl CuratorApi {
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
         directory: DirectoryClient,
+        live_hashes: Arc<LiveHashes>,
     ) -> Arc<CuratorApi> {
         let bare_numbers = BareNumbers::new(directory.clone());
         let spread = SpreadWatch::new(directory.clone(), access.watch_guard());
@@ -77,6 +80,7 @@ impl CuratorApi {
             shared_scans: Arc::default(),
             progress: UploadProgress::default(),
             bare_numbers,
+            live_hashes,
             curators,
         })
     }

@@ -82,6 +82,24 @@ fn ask_about_copies(
     DepositError::Asks(words, question)
 }
 
+/// A plain upload is not asked about live deposits, so its receipt tells which it has `doubled`.
+pub fn warn_of_copies(own: u32, doubled: &[u32], is_sure: bool) -> Option<String> {
+    let live = |&number| Suspect { number, digest: [0; _], standing: Standing::Live, likeness: None };
+    match doubled {
+        [] if is_sure => None,
+        [] => Some(
+            "the lab has not hashed all its deposits yet, so it cannot tell whether it had some of \
+             these spectra already. An upload with only_new=true waits for that"
+                .to_owned(),
+        ),
+        _ => Some(format!(
+            "this file has spectra of {}, which now count twice. To undo that, withdraw deposit \
+             {own}. An upload with only_new=true is refused if it has such spectra",
+            list(&Vec::from_iter(doubled.iter().map(live)))
+        )),
+    }
+}
+
 fn list(deposits: &[Suspect]) -> String {
     let describe = |Suspect { number, standing, .. }: &Suspect| match standing {
         _ if *number == 0 => "0 (a withdrawn file without a number)".to_owned(),

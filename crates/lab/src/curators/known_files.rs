@@ -39,7 +39,7 @@ impl Staged {
         disk: &Storage,
         request: &DepositRequest,
         (digest, replaces): (Digest, Option<ShortDigest>),
-        visit: impl FnMut(&spectra::DepositEntry) + Send,
+        visit: impl FnMut(&spectra::TracedEntry) + Send,
     ) -> Result<(library::DepositDraft, ParseReport), DepositError> {
         let deposit = (digest, Provenance { replaces, ..request.upload.provenance });
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());

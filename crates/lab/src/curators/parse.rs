@@ -65,7 +65,7 @@ pub struct Survey {
 /// Reads the file without keeping anything, and shows each entry to `visit`.
 pub fn survey(
     request: &DepositRequest,
-    visit: impl FnMut(&DepositEntry),
+    visit: impl FnMut(&TracedEntry),
 ) -> Result<Survey, DepositError> {
     survey_as(Readers::Current, request, visit)
 }
@@ -73,15 +73,15 @@ pub fn survey(
 pub fn survey_as(
     readers: Readers,
     request: &DepositRequest,
-    mut visit: impl FnMut(&DepositEntry),
+    mut visit: impl FnMut(&TracedEntry),
 ) -> Result<Survey, DepositError> {
     let mut entries = Entries::of(request, true, readers)?;
     let (mut spectra, mut digest) = (0, EntriesDigest::default());
     for entry in &mut entries {
-        let entry = entry?.entry;
+        let traced = entry?;
         spectra += 1;
-        digest.push(&entry);
-        visit(&entry);
+        digest.push(&traced.entry);
+        visit(&traced);
     }
     let read_alike_since = entries.reader.read_alike_since();
     Ok(Survey { spectra, entries: digest.finish(), read_alike_since, report: entries.report() })
@@ -94,10 +94,10 @@ pub fn draft(
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
     (skip_invalid, readers): (bool, Readers),
-    mut visit: impl FnMut(&DepositEntry) + Send,
+    mut visit: impl FnMut(&TracedEntry) + Send,
 ) -> Result<(DepositDraft, ParseReport), DepositError> {
     let mut entries = Entries::of(request, skip_invalid, readers)?;
-    let mut visited = entries.by_ref().inspect(|it| it.iter().for_each(|it| visit(&it.entry)));
+    let mut visited = entries.by_ref().inspect(|it| it.iter().for_each(&mut visit));
     let save = |entries: &mut dyn Iterator<Item = _>| {
         let mut count = 0;
         let all = std::iter::from_fn(|| match entries.next() {

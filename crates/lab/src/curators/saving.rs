@@ -1,6 +1,7 @@
 //! From an upload to its receipt. The machine decides, and this reads the file when it is told to.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use api::DepositReceipt;
 use library::SpectrumHashes;
@@ -19,10 +20,10 @@ use crate::storage::Storage;
 pub async fn save(
     api: &Arc<CuratorApi>,
     request: DepositRequest,
-    watched: Option<UploadFile>,
+    (watched, progress): (Option<UploadFile>, Option<Arc<AtomicU64>>),
 ) -> Result<(DepositReceipt, bool), DepositError> {
     let request = Arc::new(request);
-    let comparer = Comparer::new(api.clone(), request.clone());
+    let comparer = Comparer::new(api.clone(), request.clone(), progress);
     let (known, report, failure) = Default::default();
     let mut reader = Reader { api: api.clone(), request, comparer, known, report, failure };
     let (mut steps, outcome) = api.driver.upload(reader.request.upload.clone());
@@ -34,7 +35,12 @@ pub async fn save(
         let _ = finding.send(found.unwrap_or(Finding::Failed));
     }
     match outcome.await? {
-        UploadOutcome::Saved(saved) => Ok((reader.receipt(&saved), saved.is_new)),
+        UploadOutcome::Saved(saved) => {
+            let copies = reader.comparer.warning_of_copies(saved.number).await;
+            let mut receipt = reader.receipt(&saved);
+            receipt.warnings.extend(copies);
+            Ok((receipt, saved.is_new))
+        }
         UploadOutcome::Asked(doubt) => {
             Err(doubts::ask(doubt, &reader.request.upload.answer, reader.known.as_ref()))
         }
@@ -62,9 +68,7 @@ impl Reader {
                 return self.comparer.compare(all).await.map(Finding::Compared);
             }
             UploadStep::Learn(digest) => {
-                // The refusal matters more than a file that cannot be read.
-                let _ = self.comparer.learn(digest).await;
-                return Ok(Finding::Learnt);
+                return self.comparer.learn(digest).await.map(|()| Finding::Learnt);
             }
             UploadStep::Examine(digest, record) => {
                 let examine =
@@ -94,7 +98,7 @@ impl Reader {
         let Staged { manifest, report } = self.read(digest, staging).await?;
         self.report = Some(report);
         if is_new {
-            self.comparer.note_staged((digest, manifest.provenance.entries));
+            self.comparer.note_staged(((digest, manifest.provenance.entries), manifest.spectra));
         }
         Ok(Finding::Staged(self.api.driver.storage().describe(digest, manifest)))
     }

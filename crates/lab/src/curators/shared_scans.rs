@@ -34,8 +34,8 @@ impl SharedScans {
             if self.compared.contains(&file) {
                 continue;
             }
-            let own = disk.library.spectrum_hashes(&file)?.sorted();
-            for (other, likeness) in disk.held_index.compare(&readings, &from_log, &own, &[])? {
+            let own = from_log(&file)?;
+            for (other, likeness) in disk.held_index.compare(&readings, &from_log, &own)? {
                 if likeness == Likeness::Scans && other != file {
                     self.pairs.extend([(file, other), (other, file)]);
                 }

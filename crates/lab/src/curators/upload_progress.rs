@@ -20,22 +20,22 @@ pub type UploadFile = Arc<watch::Sender<Option<Digest>>>;
 /// By the hash of the name that the sender has chosen.
 #[derive(Default)]
 pub struct UploadProgress {
-    /// Each lasts as long as its body.
+    /// Each lasts as long as its upload.
     counts: Mutex<HashMap<blake3::Hash, Weak<AtomicU64>>>,
     /// Each lasts as long as its upload, or a question about it, which may come first.
     files: Mutex<HashMap<blake3::Hash, Weak<watch::Sender<Option<Digest>>>>>,
 }
 
 impl UploadProgress {
-    pub fn count(&self, headers: &HeaderMap, body: Body) -> Body {
-        let Some(name) = headers.get(api::UPLOAD) else { return body };
+    /// The count rises with each byte, and later while the upload waits for the lab's hashing.
+    pub fn count(&self, headers: &HeaderMap, body: Body) -> (Body, Option<Arc<AtomicU64>>) {
+        let Some(name) = headers.get(api::UPLOAD) else { return (body, None) };
         let (count, mut all) = (Arc::new(AtomicU64::new(0)), self.counts.lock());
         all.retain(|_, count| count.strong_count() > 0);
         all.insert(blake3::hash(name.as_bytes()), Arc::downgrade(&count));
-        let chunks = body.into_data_stream();
-        Body::from_stream(
-            chunks.inspect_ok(move |it| _ = count.fetch_add(it.len() as u64, Relaxed)),
-        )
+        let (chunks, bytes) = (body.into_data_stream(), count.clone());
+        let chunks = chunks.inspect_ok(move |it| _ = bytes.fetch_add(it.len() as u64, Relaxed));
+        (Body::from_stream(chunks), Some(count))
     }
 
     pub fn received(&self, name: &str) -> Option<u64> {

@@ -3,6 +3,7 @@
 //! The node that dialled asks, the other answers, and then the link is free for the next question.
 //! The messages are those of the link's wire version.
 
+use std::fs::File;
 use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +66,9 @@ pub enum Message {
     Hashes(Digest, Bytes),
     /// "These are all the keys that open our names. Which have you?" Answered in kind. Since level 17.
     NameKeys(Vec<NameKey>),
+    /// From version 18, in place of `Hashes`: the file of this deposit's hashes follows. A node that
+    /// has learnt some sends it unasked, and is answered by `End`.
+    HashFile(Digest),
 }
 
 impl Message {
@@ -165,7 +169,12 @@ impl PeerLink {
     }
 
     pub async fn send_file(&self, storage: &Arc<Storage>, digest: Digest) -> Result<(), LinkError> {
-        let file = Arc::new(storage.blocking(move |disk| disk.library.export(&digest)).await?);
+        let file = storage.blocking(move |disk| disk.library.export(&digest)).await?;
+        self.send_chunks(storage, file).await
+    }
+
+    pub async fn send_chunks(&self, storage: &Arc<Storage>, file: File) -> Result<(), LinkError> {
+        let file = Arc::new(file);
         loop {
             let (file, mut chunk) = (file.clone(), Vec::new());
             let read = storage

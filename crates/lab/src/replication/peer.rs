@@ -1,6 +1,6 @@
 //! Asking another node of the lab.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -42,8 +42,9 @@ pub struct Peer {
     merged_keys: AtomicUsize,
     /// Since when every comparison has failed.
     failing_since: Mutex<Option<Instant>>,
-    /// The withdrawn deposits whose spectrum hashes it has said that it lacks.
-    pub(super) lacks_hashes: Mutex<HashSet<Digest>>,
+    /// The withdrawn deposits whose spectrum hashes it has said that it lacks, with whether each was
+    /// marked as hashed then.
+    pub(super) lacks_hashes: Mutex<HashMap<Digest, bool>>,
 }
 
 impl Peer {

@@ -10,6 +10,7 @@ pub mod old_machines;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
+mod ready_hashes;
 mod scans;
 pub mod tip_file;
 pub mod withdrawn_hashes;
@@ -51,7 +52,10 @@ pub struct Storage {
     pub read_alike: read_alike::ReadAlike,
     pub old_machines: old_machines::OldMachines,
     pub withdrawn_hashes: WithdrawnHashes,
-    /// Of the deposits in the log. It is built when a curator's command first needs it.
+    pub ready_hashes: ready_hashes::ReadyHashes,
+    /// One withdrawn deposit is hashed at a time.
+    keeping_hashes: Arc<tokio::sync::Mutex<()>>,
+    /// Of the deposits in the log.
     pub held_index: HashIndex,
     /// Of the withdrawn ones, in which every upload is looked up.
     pub withdrawn_index: HashIndex,
@@ -108,6 +112,8 @@ impl Storage {
             read_alike: read_alike::ReadAlike::open(data_dir),
             old_machines,
             withdrawn_hashes,
+            ready_hashes: ready_hashes::ReadyHashes::in_folder(data_dir.join("hashes/ready")),
+            keeping_hashes: Arc::default(),
             held_index: HashIndex::in_folder(data_dir.join("hashes/held")),
             withdrawn_index: HashIndex::in_folder(data_dir.join("hashes/withdrawn")),
             watch: DiskWatch::default(),

@@ -1,8 +1,13 @@
-//! Looking for a file's scans among those of the lab's deposits, present and withdrawn.
+//! The scans of the lab's deposits, present and withdrawn.
+//!
+//! **A withdrawn deposit's file stays until its hashes are saved,** so a node always has one of the two.
 
-use library::{Digest, Error, SpectrumHashes};
+use std::sync::Arc;
+
+use library::{Digest, Error, ReadingKey, SpectrumHashes};
 
 use super::Storage;
+use super::ready_hashes::LEAST_SPECTRA;
 use crate::machine::{Comparison, ToCompare};
 
 impl Storage {
@@ -12,15 +17,71 @@ impl Storage {
         &self,
         ToCompare { mut held, unnumbered, withdrawn }: ToCompare,
         from_log: impl Fn(&Digest) -> Result<SpectrumHashes, Error> + Sync,
-        (own, of_run): (&SpectrumHashes, &[u64]),
+        own: &SpectrumHashes,
     ) -> Result<Comparison, Error> {
-        let with_reading = |digest| Some((digest, self.library.reading_of(&digest)?.entries));
-        held.extend(unnumbered.into_iter().filter_map(with_reading));
-        let held = self.held_index.compare(&held, from_log, own, of_run)?;
+        held.extend(unnumbered.iter().filter_map(|it| self.reading_key(it)));
+        let held = self.held_index.compare(&held, from_log, own)?;
         let withdrawn = withdrawn.into_iter().filter(|it| self.withdrawn_hashes.has(it));
         let withdrawn = Vec::from_iter(withdrawn.map(|digest| (digest, None)));
         let kept = |digest: &Digest| self.withdrawn_hashes.read(digest);
-        let withdrawn = self.withdrawn_index.compare(&withdrawn, kept, own, of_run)?;
+        let withdrawn = self.withdrawn_index.compare(&withdrawn, kept, own)?;
         Ok(Comparison { held, withdrawn, ..Comparison::default() })
+    }
+
+    /// Blocks.
+    pub fn reading_key(&self, digest: &Digest) -> Option<ReadingKey> {
+        Some((*digest, self.library.reading_of(digest)?.entries))
+    }
+
+    /// Blocks. Those of a file in the log.
+    pub fn hashes_of(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
+        let ready = self.reading_key(digest).and_then(|key| self.ready_hashes.read(&key));
+        ready.map_or_else(|| self.library.spectrum_hashes(digest), Ok)
+    }
+
+    /// Blocks. Whether a file of so many `spectra` should have its hashes ready, and has not.
+    pub fn lacks_ready_hashes(&self, key: &ReadingKey, spectra: u64) -> bool {
+        spectra >= LEAST_SPECTRA && !self.ready_hashes.has(key)
+    }
+
+    /// Blocks. Writes all that a later upload or withdrawal needs of a file in the log.
+    pub fn prepare_hashes(
+        &self,
+        (key, spectra): (ReadingKey, u64),
+        hashes: &SpectrumHashes,
+    ) -> Result<(), Error> {
+        self.held_index.add(key, hashes)?;
+        if self.lacks_ready_hashes(&key, spectra) {
+            self.ready_hashes.write(&key, hashes)?;
+        }
+        Ok(())
+    }
+
+    /// Saves the hashes of a withdrawn deposit, if the log has its file. After that the file may go.
+    pub async fn keep_hashes(self: Arc<Self>, digest: Digest) -> Result<(), Error> {
+        let is_due = move |disk: &Storage| {
+            !disk.withdrawn_hashes.has(&digest) && disk.library.holds(&digest)
+        };
+        if !is_due(&self) {
+            return Ok(());
+        }
+        let turn = self.keeping_hashes.clone().lock_owned().await;
+        let keep = move |disk: &Storage| {
+            let (_turn, store) = (turn, &disk.withdrawn_hashes);
+            if !is_due(disk) {
+                return Ok(());
+            }
+            let move_in = |key| disk.ready_hashes.hand_over(&key, |it| store.move_in(&digest, it));
+            if disk.reading_key(&digest).is_some_and(move_in) {
+                // A chore tries again.
+                let _ = store.double(&digest);
+                return Ok(());
+            }
+            match disk.hashes_of(&digest) {
+                Err(Error::Damaged(_)) if !disk.library.holds(&digest) => Ok(()),
+                hashes => store.keep(&digest, &hashes?),
+            }
+        };
+        self.blocking(keep).await
     }
 }

@@ -95,7 +95,7 @@ impl HashSorter {
         }
         let positions = columns[POSITIONS].len();
         let sampled = positions.min(LEAST_SAMPLED.max(positions / ONE_SAMPLED_IN));
-        Ok(SpectrumHashes { columns, sampled })
+        Ok(SpectrumHashes { columns, sampled, opened: None })
     }
 }
 
@@ -106,6 +106,8 @@ pub struct SpectrumHashes {
     /// How many of the hashes of positions stand for a deposit. It keeps all of the other kinds, since
     /// a sample of those would miss a small part of it that comes again.
     sampled: usize,
+    /// The file from which they were [opened](Self::open).
+    opened: Option<Arc<File>>,
 }
 
 impl SpectrumHashes {
@@ -146,6 +148,20 @@ impl SpectrumHashes {
         out.write_all(&sum.finalize().to_le_bytes())
     }
 
+    /// A file that has what [`write`](Self::write) gives, with its cursor at the start. Those that were
+    /// opened need no `new` one, and so no room.
+    pub fn into_file(
+        self,
+        deposit: &Digest,
+        new: impl FnOnce() -> io::Result<File>,
+    ) -> io::Result<File> {
+        let mut file = match &self.opened {
+            Some(file) => file.try_clone()?,
+            None => new().and_then(|file| self.write(deposit, &file).map(|()| file))?,
+        };
+        file.rewind().map(|()| file)
+    }
+
     /// Fails with [`ErrorKind::InvalidData`] if the file is damaged, or is another deposit's.
     pub fn open(deposit: &Digest, mut file: File) -> io::Result<SpectrumHashes> {
         let (mut summing, mut sum) = (Summing::of(deposit, io::sink()), [0; 4]);
@@ -163,7 +179,7 @@ impl SpectrumHashes {
             *column = Column::File { file: file.clone(), start: reader.position(), count };
             (0..count).try_for_each(|_| reader.read().map(drop))?;
         }
-        Ok(SpectrumHashes { sampled: columns[POSITIONS].len(), columns })
+        Ok(SpectrumHashes { sampled: columns[POSITIONS].len(), columns, opened: Some(file) })
     }
 }
 
