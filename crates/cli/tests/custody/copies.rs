@@ -76,7 +76,6 @@ async fn the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is
     let curator = lab.curator(LAB);
     assert_eq!(curator.deposit(1).await, 1);
     assert_eq!(curator.deposit(2).await, 2);
-    assert!(!lab.data(LAB).join("hashes").exists(), "only a command needs the index");
     let (padded, reversed) = ([&file(1)[..], b"\n"].concat(), mgf(entries(1).into_iter().rev()));
     for copy in [&padded, &reversed, &with_one_scan_of(1, 9)] {
         let output = deposit(&curator, copy, "").await;

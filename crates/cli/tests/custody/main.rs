@@ -6,6 +6,7 @@ mod contexts;
 mod copies;
 mod depositing;
 mod disks;
+mod hashes;
 mod hostile;
 mod index;
 mod lab;

@@ -7,6 +7,7 @@ pub mod encrypted_names;
 pub mod ledger_file;
 pub mod name_keys;
 pub mod old_machines;
+mod orphans;
 pub mod owner;
 pub mod policy_file;
 pub mod read_alike;
@@ -80,6 +81,9 @@ impl Storage {
         let ledger_file = LedgerFile::of(id, data_dir, &config.policy_path(certificate));
         let open_library = || {
             owner::claim_folder(data_dir, lab, || Ok(ledger_file.read()?.0))?;
+            if library.is_none() {
+                orphans::remove(data_dir);
+            }
             anyhow::Ok(match library {
                 Some(library) => library,
                 None if config.index_in_memory => config.open_library(data_dir)?,

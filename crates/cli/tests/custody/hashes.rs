@@ -1,0 +1,160 @@
+//! A lab has the hashes of its deposits before it needs them, and loses none.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use testbed::mesh::MeshOptions;
+
+use crate::lab::*;
+
+/// Large enough to have its hashes ready. It has the scans of `file(1)`.
+fn large_file() -> Vec<u8> {
+    (1..=20).flat_map(file).collect()
+}
+
+async fn the_file_in(folder: &Path) -> PathBuf {
+    eventually(async || {
+        let all = if folder.is_dir() { files_in(folder) } else { Vec::new() };
+        let is_whole = |it: &PathBuf| !it.file_name().unwrap().to_string_lossy().starts_with('.');
+        all.into_iter().find(is_whole).ok_or(format!("{} is empty", folder.display()))
+    })
+    .await
+}
+
+/// The first status but 503, with its words.
+async fn verdict_on(curator: &Curator, bytes: Vec<u8>) -> (u16, String) {
+    eventually(async || match curator.post("name=a.mgf", bytes.clone()).await {
+        Ok(reply) if reply.status != 503 => {
+            Ok((reply.status, String::from_utf8_lossy(&reply.body).into_owned()))
+        }
+        outcome => Err(format!("{outcome:?}")),
+    })
+    .await
+}
+
+#[tokio::test]
+async fn every_node_has_a_large_deposits_hashes_ready_and_a_withdrawal_only_moves_them() {
+    use std::os::unix::fs::MetadataExt;
+    let lab = Lab::of_nodes(2).await;
+    lab.curator(LAB).save("name=a.mgf", large_file()).await;
+    let mut ready = Vec::new();
+    for node in &NODES[..2] {
+        the_file_in(&lab.data(node).join("hashes/held")).await;
+        // An open file's inode is given to no other.
+        ready.push(fs::File::open(the_file_in(&lab.data(node).join("hashes/ready")).await).unwrap());
+    }
+    lab.curator(LAB).client().withdraw(1, None).await.unwrap();
+    for (node, ready) in NODES.into_iter().zip(ready) {
+        let kept = the_file_in(&lab.data(node).join("withdrawn-hashes")).await;
+        assert_eq!(kept.metadata().unwrap().ino(), ready.metadata().unwrap().ino());
+        assert_eq!(verdict_on(&lab.curator(node), file(1)).await.0, 409);
+    }
+}
+
+#[tokio::test]
+async fn hashes_that_were_damaged_while_they_lay_ready_are_made_again() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, bytes) = (lab.curator(LAB), large_file());
+    curator.save("name=a.mgf", bytes.clone()).await;
+    flip_a_bit(&the_file_in(&lab.data(LAB).join("hashes/ready")).await);
+    curator.client().withdraw(1, None).await.unwrap();
+    lab.reboot(LAB, |_| ());
+    let path = log_file(&lab.data(LAB), &bytes);
+    eventually(async || (!path.exists()).then_some(()).ok_or("it is not erased".to_owned())).await;
+    assert_eq!(verdict_on(&curator, file(1)).await.0, 409);
+}
+
+#[tokio::test]
+async fn a_withdrawn_file_stays_unsearched_until_its_hashes_can_be_saved() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, path) = (lab.curator(LAB), log_file(&lab.data(LAB), &file(1)));
+    assert_eq!([curator.deposit(1).await, curator.deposit(2).await], [1, 2]);
+    curator.client().withdraw(2, None).await.unwrap();
+    // The first withdrawal shows both folders. A link that leads nowhere then takes the place of each.
+    let (mut folders, mut blocked) = (vec![lab.root()], Vec::new());
+    the_file_in(&lab.data(LAB).join("withdrawn-hashes")).await;
+    lab.reboot(LAB, |_| {
+        while let Some(folder) = folders.pop() {
+            for inner in files_in(&folder).into_iter().filter(|it| it.is_dir()) {
+                let is_of_hashes = inner.to_string_lossy().ends_with("withdrawn-hashes");
+                if is_of_hashes { &mut blocked } else { &mut folders }.push(inner);
+            }
+        }
+        for folder in &blocked {
+            fs::remove_dir_all(folder).unwrap();
+            std::os::unix::fs::symlink("nowhere", folder).unwrap();
+        }
+    });
+    let digest = blake3::hash(&file(1)).to_hex();
+    curator.client().withdraw(1, Some(&digest)).await.unwrap();
+    // A start erases at once.
+    lab.reboot(LAB, |_| ());
+    lab.await_covered(&[]).await;
+    assert!(path.exists());
+    let copy = [&file(1)[..], b"\n"].concat();
+    assert_eq!(curator.post("name=a.mgf", copy.clone()).await.unwrap().status, 503);
+
+    blocked.iter().for_each(|link| fs::remove_file(link).unwrap());
+    eventually(async || (!path.exists()).then_some(()).ok_or("it is not erased".to_owned())).await;
+    assert_eq!(verdict_on(&curator, copy).await.0, 409);
+    assert_eq!(curator.deposit(3).await, 3);
+}
+
+#[tokio::test]
+async fn every_node_knows_the_scans_of_a_file_as_soon_as_one_was_shown_it() {
+    let mut lab = Lab::of_nodes(3).await;
+    let (client, digest) = (lab.curator(LAB).client(), blake3::hash(&file(1)).to_hex());
+    eventually(async || client.withdraw_file(&digest).await.map_err(|it| it.to_string())).await;
+    // This has the second node ask its peers, which lack the hashes.
+    assert_eq!(verdict_on(&lab.curator(NODES[1]), file(2)).await.0, 201);
+    assert_eq!(verdict_on(&lab.curator(LAB), file(1)).await.0, 409);
+    lab.mesh.kill(LAB);
+    let (status, words) = verdict_on(&lab.curator(NODES[1]), [&file(1)[..], b"\n"].concat()).await;
+    assert!(status == 409 && words.contains("revive=0"), "{words}");
+}
+
+#[tokio::test]
+async fn the_receipt_of_a_plain_upload_names_the_live_deposits_that_it_doubles_at_any_node() {
+    let lab = Lab::of_nodes(2).await;
+    let warnings_at = async |node, seeds: &[u32]| {
+        let bytes = seeds.iter().copied().flat_map(file).collect();
+        lab.curator(node).save("name=a.mgf", bytes).await.warnings.concat()
+    };
+    for seed in 1..=3 {
+        assert!(!warnings_at(LAB, &[seed]).await.contains("twice"));
+    }
+    lab.curator(NODES[1]).await_holding(3).await;
+    let words = warnings_at(NODES[1], &[1, 3]).await;
+    // A busy machine may take over a second for the hashes.
+    assert!(words.contains("of deposit 1, 3,") || words.contains("not hashed all"), "{words}");
+    assert!(warnings_at(LAB, &[2, 4]).await.contains("of deposit 2,"));
+}
+
+#[tokio::test]
+async fn generated_deposits_get_no_hashes_until_a_command_needs_them() {
+    let lab = Lab::with(MeshOptions { spectra_per_lab: 20_000, ..MeshOptions::default() }).await;
+    let bytes_of_hashes = || {
+        let folders = files_in(&lab.data(LAB).join("hashes"));
+        folders.iter().flat_map(|it| files_in(it)).map(|it| it.metadata().unwrap().len()).sum::<u64>()
+    };
+    // Its receipt waits for all the hashing that the node does by itself.
+    assert_eq!(lab.curator(LAB).save("name=a.mgf", file(9001)).await.warnings, [""; 0]);
+    assert!(bytes_of_hashes() < 4000);
+    lab.curator(LAB).save("name=b.mgf&only_new=true", file(9002)).await;
+    assert!(bytes_of_hashes() > 100_000);
+}
+
+#[tokio::test]
+async fn a_start_removes_the_files_that_nfs_leaves_after_a_power_cut() {
+    let mut lab = Lab::of_nodes(1).await;
+    lab.curator(LAB).deposit(1).await;
+    let names = ["log/.nfs0001", "index/.nfs0002", "index/.tmpAbC123", "index/unidentified/.nfs03"];
+    let paths = names.map(|it| lab.data(LAB).join(it));
+    lab.reboot(LAB, |data| {
+        fs::create_dir_all(data.join("index/unidentified")).unwrap();
+        paths.iter().for_each(|it| fs::write(it, file(1)).unwrap());
+    });
+    lab.curator(LAB).deposit(2).await;
+    lab.await_covered(&[1, 2]).await;
+    assert_eq!(paths.map(|it| it.exists()), [false; 4]);
+}
