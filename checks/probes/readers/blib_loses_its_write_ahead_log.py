@@ -5,34 +5,12 @@ a word.
 
 It holds if all 150 are saved, or if the command fails and saves nothing. In the control the writer has closed the library, which must then be saved whole."""
 import sqlite3
-import struct
 import sys
 
 from checks.harness.scene import staged
-from checks.harness.spectra import peptide_number, spectrum_of
 from checks.harness.users import listed
 from checks.harness.verdict import need
-
-
-def add(blib, rows):
-    for row in rows:
-        it = spectrum_of(peptide := peptide_number(row))
-        count = len(it["mz"])
-        blib.execute("INSERT INTO RefSpectra VALUES (?, ?, ?, ?, 2, ?)", (row, peptide, peptide, it["precursor_mz"], count))
-        blib.execute("INSERT INTO RefSpectraPeaks VALUES (?, ?, ?)", (row, struct.pack(f"<{count}d", *it["mz"]), struct.pack(f"<{count}f", *it["intensity"])))
-    blib.commit()
-
-
-def write(path):
-    """The writer stays open."""
-    blib = sqlite3.connect(path)
-    blib.executescript("""PRAGMA journal_mode = WAL; CREATE TABLE RefSpectraPeaks (RefSpectraID INTEGER, peakMZ, peakIntensity);
-        CREATE TABLE RefSpectra (id INTEGER PRIMARY KEY, peptideSeq, peptideModSeq, precursorMZ, precursorCharge, numPeaks)""")
-    add(blib, range(1, 101))
-    blib.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    add(blib, range(101, 151))
-    return blib
-
+from checks.probes.kits.open_blib import write
 
 with staged("--labs", 2) as mesh:
     def deposit(path, lab):

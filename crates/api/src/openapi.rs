@@ -170,6 +170,7 @@ fn budget() {}
     params(
         ("name" = String, Query, description = "The file's name."),
         ("skip_invalid" = Option<bool>, Query, description = "Leave faulty entries out instead of refusing the file."),
+        ("closed" = Option<bool>, Query, description = "No program has this blib, dlib or elib open, and no -wal file lies beside it. A database in WAL mode gets 428 without it."),
         ("unidentified" = Option<String>, Query, description = "With `keep`, each spectrum that has no accepted match is saved too, for sightings alone. The file may then be mzML or mzXML."),
         ("replace" = Option<String>, Query, description = "If the file is now read otherwise, withdraw its deposit and make a new one. `known`, or that deposit's number."),
         ("sources" = Option<String>, Query, description = "For a file that was converted from others: 64 hexadecimal digits that name those. The lab knows the deposit by them."),
@@ -391,7 +392,7 @@ fn removals() {}
 #[utoipa::path(get, path = "/v1/uploads/{name}", tag = "lab",
     params(("name" = String, Path, description = "What the upload has given as `SpectraMesh-Upload`.")),
     responses(
-        (status = 200, description = "The bytes of its body that have come so far.", body = u64, content_type = "application/json"),
+        (status = 200, description = "The bytes of its body that have come so far, and one more for each second in which it has waited for the lab to hash its deposits.", body = u64, content_type = "application/json"),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
         (status = 404, description = "It has not begun, or is over.", body = Problem, content_type = "application/problem+json"),
     )

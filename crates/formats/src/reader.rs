@@ -222,7 +222,8 @@ impl<'a> Records<'a> {
             Format::Transitions => Box::new(transitions::Transitions::open(lines, file, readers)?),
         };
         let mut remarks = Remarks::default();
-        if let Some(warning) = parser.warning() {
+        if let Some(warning) = parser.warning_of_a_log() {
+            remarks.may_lack_its_log = true;
             remarks.list(file, || Finding::between_entries(warning, None));
         }
         Ok(Self {

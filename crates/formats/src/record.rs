@@ -82,8 +82,8 @@ impl PeptideRules {
 pub(crate) trait Parser: Send {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding>;
 
-    /// About the whole file.
-    fn warning(&self) -> Option<Fault> {
+    /// If entries may be in a second file.
+    fn warning_of_a_log(&self) -> Option<Fault> {
         None
     }
 

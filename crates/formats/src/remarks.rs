@@ -19,6 +19,8 @@ pub struct Remarks {
     pub profile_spectra: u64,
     /// Query spectra of data-independent acquisition.
     pub dia_spectra: u64,
+    /// It is a database whose newest entries may be in a second file, which the reader cannot look for.
+    pub may_lack_its_log: bool,
     listed: Vec<Problem>,
 }
 

@@ -72,7 +72,7 @@ impl LiveHashes {
     ) -> Option<Arc<SpectrumHashes>> {
         self.under_way.lock().insert(key.0);
         let adding = self.driver.storage().blocking(move |disk| {
-            let hashes = hashes.or_else(|| disk.hashes_of(&key.0).ok().map(Arc::new))?;
+            let hashes = hashes.or_else(|| disk.hash_file(&key.0).ok().map(Arc::new))?;
             let _ = disk.prepare_hashes(deposit, &hashes);
             Some(hashes)
         });
@@ -97,7 +97,7 @@ impl LiveHashes {
         (copies.map(|(key, _)| *key).collect(), has_caught_up && found.is_ok())
     }
 
-    /// Ends when the tables have every recorded deposit of the log.
+    /// Ends when the tables have every live deposit of the log.
     async fn catch_up(self: Arc<Self>) -> Result<(), Error> {
         let (mut place, storage) = (self.place.lock().await, self.driver.storage());
         let mut all = std::mem::take(&mut place.open);
@@ -105,9 +105,11 @@ impl LiveHashes {
             for record in machine.records_after(place.through) {
                 place.through = record.number;
                 let key = (record.digest, record.reading.provenance.entries);
-                all.extend((!self.generated.contains(&key.0)).then(|| (key, record.reading.spectra())));
+                all.extend(
+                    (!self.generated.contains(&key.0)).then(|| (key, record.reading.spectra())),
+                );
             }
-            all.retain(|((digest, _), _)| !machine.is_withdrawn(digest));
+            all.retain(|(key, _)| machine.live_number_of(key).is_some());
         });
         let is_due = |it: &Digest| storage.library.holds(it) && !self.under_way.lock().contains(it);
         let (due, mut outcome): (Vec<_>, _);
@@ -128,9 +130,14 @@ impl LiveHashes {
 }
 
 /// Blocks.
-fn prepare(disk: &Storage, deposits: &[(ReadingKey, u64)], is_behind: &AtomicBool) -> Result<(), Error> {
+fn prepare(
+    disk: &Storage,
+    deposits: &[(ReadingKey, u64)],
+    is_behind: &AtomicBool,
+) -> Result<(), Error> {
     let mut keys = disk.held_index.uncovered(&Vec::from_iter(deposits.iter().map(|it| it.0)))?;
-    let mut large = Vec::from_iter(deposits.iter().filter(|it| disk.lacks_ready_hashes(&it.0, it.1)));
+    let mut large =
+        Vec::from_iter(deposits.iter().filter(|it| disk.lacks_ready_hashes(&it.0, it.1)));
     // The log may have another reading, until the machine has checked that.
     let is_in_log = |key: &ReadingKey| disk.reading_key(&key.0) == Some(*key);
     keys.retain(is_in_log);
@@ -141,7 +148,7 @@ fn prepare(disk: &Storage, deposits: &[(ReadingKey, u64)], is_behind: &AtomicBoo
     is_behind.store(true, Relaxed);
     niceness::run(|| {
         for &deposit @ (key, _) in large {
-            disk.prepare_hashes(deposit, &disk.library.spectrum_hashes(&key.0)?)?;
+            disk.prepare_hashes(deposit, &disk.hash_file(&key.0)?)?;
         }
         disk.held_index.cover(&keys, |it| disk.hashes_of(it))
     })

@@ -15,7 +15,7 @@ use crate::drafts::TempFile;
 use crate::format::{LogLevel, version_for};
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, DRAFTS_FOLDER, LOG_FOLDER, Log};
-use crate::{Damage, Digest, EntriesDigest, Error, HashSorter, Manifest, SpectrumHashes};
+use crate::{Damage, Digest, EntriesDigest, Error, HashSorter, Manifest};
 
 pub const INDEX_FOLDER: &str = "index";
 /// Within that.
@@ -282,13 +282,6 @@ impl Library {
         index: u32,
     ) -> Result<(Manifest, Option<TracedEntry>), Error> {
         self.log.find(digest, index)
-    }
-
-    /// Those of all its entries. It reads the whole file.
-    pub fn spectrum_hashes(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
-        let mut hashes = self.hash_sorter();
-        self.replay(digest, |it| hashes.push(it))?;
-        Ok(hashes.finish()?)
     }
 
     /// A file without a name on the library's disk.

@@ -233,7 +233,8 @@ async fn a_run_whose_hashes_are_gone_is_asked_about_until_it_is_shown_or_waived(
     lose_hashes(&mut lab, LAB);
     let send = async |seed, answer| post(&curator, &file(seed), &(run(seed) + answer)).await;
     assert!(send(3, "").await.unwrap_err().contains("deposit 1 (withdrawn), 2 (withdrawn)"));
-    assert_eq!(post(&curator, &file(9), "").await, Ok(3), "a library is known by its digest");
+    assert!(post(&curator, &file(9), "").await.unwrap_err().contains("`withdrawn-hashes/`"));
+    assert_eq!(post(&curator, &file(9), "&new=true").await, Ok(3));
 
     assert!(send(1, "").await.unwrap_err().contains("revive=1"));
     assert_barred_by(1, &curator, &with_one_scan_of(1, 8)).await;

@@ -41,7 +41,8 @@ async fn every_node_has_a_large_deposits_hashes_ready_and_a_withdrawal_only_move
     for node in &NODES[..2] {
         the_file_in(&lab.data(node).join("hashes/held")).await;
         // An open file's inode is given to no other.
-        ready.push(fs::File::open(the_file_in(&lab.data(node).join("hashes/ready")).await).unwrap());
+        ready
+            .push(fs::File::open(the_file_in(&lab.data(node).join("hashes/ready")).await).unwrap());
     }
     lab.curator(LAB).client().withdraw(1, None).await.unwrap();
     for (node, ready) in NODES.into_iter().zip(ready) {
@@ -68,7 +69,9 @@ async fn hashes_that_were_damaged_while_they_lay_ready_are_made_again() {
 async fn a_withdrawn_file_stays_unsearched_until_its_hashes_can_be_saved() {
     let mut lab = Lab::of_nodes(1).await;
     let (curator, path) = (lab.curator(LAB), log_file(&lab.data(LAB), &file(1)));
-    assert_eq!([curator.deposit(1).await, curator.deposit(2).await], [1, 2]);
+    for seed in 1..=3 {
+        curator.deposit(seed).await;
+    }
     curator.client().withdraw(2, None).await.unwrap();
     // The first withdrawal shows both folders. A link that leads nowhere then takes the place of each.
     let (mut folders, mut blocked) = (vec![lab.root()], Vec::new());
@@ -89,7 +92,7 @@ async fn a_withdrawn_file_stays_unsearched_until_its_hashes_can_be_saved() {
     curator.client().withdraw(1, Some(&digest)).await.unwrap();
     // A start erases at once.
     lab.reboot(LAB, |_| ());
-    lab.await_covered(&[]).await;
+    lab.await_covered(&[1, 2, 3]).await;
     assert!(path.exists());
     let copy = [&file(1)[..], b"\n"].concat();
     assert_eq!(curator.post("name=a.mgf", copy.clone()).await.unwrap().status, 503);
@@ -97,7 +100,7 @@ async fn a_withdrawn_file_stays_unsearched_until_its_hashes_can_be_saved() {
     blocked.iter().for_each(|link| fs::remove_file(link).unwrap());
     eventually(async || (!path.exists()).then_some(()).ok_or("it is not erased".to_owned())).await;
     assert_eq!(verdict_on(&curator, copy).await.0, 409);
-    assert_eq!(curator.deposit(3).await, 3);
+    curator.save("name=a.mgf&new=true", file(4)).await;
 }
 
 #[tokio::test]
@@ -135,7 +138,11 @@ async fn generated_deposits_get_no_hashes_until_a_command_needs_them() {
     let lab = Lab::with(MeshOptions { spectra_per_lab: 20_000, ..MeshOptions::default() }).await;
     let bytes_of_hashes = || {
         let folders = files_in(&lab.data(LAB).join("hashes"));
-        folders.iter().flat_map(|it| files_in(it)).map(|it| it.metadata().unwrap().len()).sum::<u64>()
+        folders
+            .iter()
+            .flat_map(|it| files_in(it))
+            .map(|it| it.metadata().unwrap().len())
+            .sum::<u64>()
     };
     // Its receipt waits for all the hashing that the node does by itself.
     assert_eq!(lab.curator(LAB).save("name=a.mgf", file(9001)).await.warnings, [""; 0]);
@@ -157,4 +164,24 @@ async fn a_start_removes_the_files_that_nfs_leaves_after_a_power_cut() {
     lab.curator(LAB).deposit(2).await;
     lab.await_covered(&[1, 2]).await;
     assert_eq!(paths.map(|it| it.exists()), [false; 4]);
+}
+
+#[tokio::test]
+async fn a_replacement_is_asked_only_about_withdrawn_scans_that_its_target_lacks() {
+    let lab = Lab::of_nodes(1).await;
+    let (curator, version) =
+        (lab.curator(LAB), |seeds: &[u32]| Vec::from_iter(seeds.iter().copied().flat_map(file)));
+    let folder = tempfile::tempdir().unwrap();
+    let deposit = async |seeds, flags: &str| {
+        fs::write(folder.path().join("a.mgf"), version(seeds)).unwrap();
+        let mut command = curator.command(&format!("deposit a.mgf{flags}"));
+        let output = command.current_dir(&folder).output().await.unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+    };
+    deposit(&[1, 2], "").await.unwrap();
+    curator.client().withdraw(1, None).await.unwrap();
+    deposit(&[1], " --replace=1").await.unwrap();
+    deposit(&[1, 3], " --replace=2").await.unwrap();
+    assert!(deposit(&[1, 2, 3], " --replace=3").await.unwrap_err().contains("--revive 1 "));
+    deposit(&[1, 2, 3], " --replace=3 --revive 1").await.unwrap();
 }

@@ -225,7 +225,7 @@ fn least(verdicts: Vec<Proteins>) -> Proteins {
 type Peaks = (Vec<f64>, Vec<f64>);
 
 impl Parser for Library {
-    fn warning(&self) -> Option<Fault> {
+    fn warning_of_a_log(&self) -> Option<Fault> {
         let words = "the database is in WAL mode. If it was uploaded by plain HTTP while a program had it \
                      open, its newest entries are missing; close it, and replace this deposit with it";
         self.may_lack_its_log.then(|| Fault::Cell(words.into()))

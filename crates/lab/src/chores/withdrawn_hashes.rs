@@ -1,5 +1,5 @@
-//! Gives this node the spectrum hashes of every withdrawn deposit, in both places, while a peer still
-//! has them, and tells the lab of those that it has.
+//! Gives this node the spectrum hashes of every withdrawn or retired deposit, in both places, while a
+//! peer still has them, and tells the lab of those that it has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,13 +18,15 @@ pub async fn gather_forever(driver: Arc<Driver>) {
     let (storage, store) = (driver.storage(), &driver.storage().withdrawn_hashes);
     for look in 0.. {
         for digest in store.single().into_iter().filter(|_| look % DOUBLE_EVERY == 0) {
-            if let Err(error) = storage.blocking(move |it| it.withdrawn_hashes.double(&digest)).await {
+            if let Err(error) =
+                storage.blocking(move |it| it.withdrawn_hashes.double(&digest)).await
+            {
                 tracing::warn!(%error, "cannot copy the spectrum hashes of a withdrawn deposit");
             }
         }
         tokio::time::sleep(LOOK_EVERY).await;
         let wanted = driver.query(|machine| {
-            let lacking = machine.withdrawn_files().into_iter().filter(|it| !store.has(it));
+            let lacking = machine.removed_files().into_iter().filter(|it| !store.has(it));
             lacking.map(|it| Wanted::of(it, machine, look % ASK_AGAIN_EVERY == 0)).collect()
         });
         if let Err(error) = gather(storage, driver.peers(), wanted).await {

@@ -1,59 +1,77 @@
 //! An adoption brings no withdrawn scan back, withdraws no deposit and doubles no scan, unless its
 //! curator says so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use library::{Digest, Likeness};
+use api::Answer;
+use library::Digest;
 
-use super::comparing::{gather_hashes, sample_reader};
+use super::comparing::{gather_hashes, hashes_reader};
 use super::context::CuratorApi;
 use super::error::DepositError;
+use crate::machine::{Sender, Upload};
 
 const MAX_FILES_SHOWN: usize = 20;
 
-/// Fails with a question if a file that is set aside has scans of a withdrawn deposit which
-/// `revive` does not name.
-pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), DepositError> {
-    let (driver, storage) = (api.driver.clone(), api.driver.storage());
-    let (files, withdrawn) = driver.query(|machine| {
-        let files = machine.set_aside().filter(|it| !machine.is_withdrawn(it));
-        let numbered = |it| (it, machine.record_of(&it).map_or(0, |record| record.number));
-        let withdrawn = machine.withdrawn_files().into_iter().map(numbered);
-        let withdrawn = withdrawn.filter(|(_, number)| !revive.contains(number));
-        (Vec::from_iter(files.copied()), Vec::from_iter(withdrawn))
-    });
-    if files.is_empty() || withdrawn.is_empty() {
-        return Ok(());
-    }
-    let digests = withdrawn.iter().map(|(digest, _)| *digest).collect();
-    gather_hashes(api, digests).await?;
+/// Files that are set aside, each with the number of a deposit that it has scans of.
+type Copies = Vec<(Digest, u32)>;
 
-    let from_log = sample_reader(driver);
-    // The index keeps the files' hashes, so a retry goes on where a long look has stopped.
-    let looking = storage.blocking(move |disk| {
-        let with_reading = |digest| Some((digest, disk.library.reading_of(&digest)?.entries));
-        let files = Vec::from_iter(files.into_iter().filter_map(with_reading));
-        let (mut copies, mut numbers) = (BTreeSet::new(), BTreeSet::new());
-        for (digest, number) in withdrawn.iter().filter(|it| disk.withdrawn_hashes.has(&it.0)) {
-            let hashes = disk.withdrawn_hashes.read(digest)?;
-            for (file, likeness) in disk.held_index.compare(&files, &from_log, &hashes)? {
-                if likeness == Likeness::Scans {
-                    copies.insert(file);
-                    numbers.insert(*number);
-                }
-            }
-        }
-        Ok::<_, library::Error>((copies, numbers))
+/// Fails with the first question about the `files` that the curator has not answered.
+pub async fn ask(
+    api: &CuratorApi,
+    files: &BTreeSet<Digest>,
+    answer: Answer,
+    replace: &[u32],
+) -> Result<(), DepositError> {
+    let (revived, doubled) = copies_among(api, files, &answer).await?;
+    refuse_revival(revived, &answer.revive)?;
+    refuse_replacement(api, replace).await?;
+    refuse_doubling(doubled, &answer.beside)
+}
+
+/// Those of removed deposits and those of live ones, as the lab judges an upload with this `answer`.
+async fn copies_among(
+    api: &CuratorApi,
+    files: &BTreeSet<Digest>,
+    answer: &Answer,
+) -> Result<(Copies, Copies), DepositError> {
+    let (driver, mut files) = (&api.driver, files.clone());
+    driver.query(|machine| files.retain(|it| !machine.is_withdrawn(it)));
+    if files.is_empty() {
+        return Ok(Default::default());
+    }
+    let others = driver.query(|machine| machine.to_compare_for_adoption())?.without_unnumbered();
+    let without_hashes = gather_hashes(api, others.withdrawn.clone()).await?;
+    let waived = BTreeSet::from_iter(driver.storage().withdrawn_hashes.list().1);
+    let (known, from_log) = (api.shared_scans.clone(), hashes_reader(driver.clone()));
+    let looking = driver.storage().blocking(move |disk| {
+        let found = known.lock().find(&files, others, disk, from_log)?;
+        let with_reading = |(file, found)| Some((file, disk.library.reading_of(&file)?, found));
+        Ok::<_, library::Error>(Vec::from_iter(found.into_iter().filter_map(with_reading)))
     });
-    let (copies, numbers) = looking.await?;
+    let (mut revived, mut doubled) = (Copies::new(), Copies::new());
+    for (bytes, provenance, mut found) in looking.await? {
+        (found.without_hashes, found.waived) = (without_hashes.clone(), waived.clone());
+        let (answer, sender) = (answer.clone(), Sender::Command);
+        let file = Upload { bytes, provenance, answer, sender, ..Upload::default() };
+        for suspect in driver.query(|machine| machine.judge_adoption(&file, &found)) {
+            let copies = if suspect.standing.is_removed() { &mut revived } else { &mut doubled };
+            copies.push((bytes, suspect.number));
+        }
+    }
+    Ok((revived, doubled))
+}
+
+fn refuse_revival(copies: Copies, revive: &[u32]) -> Result<(), DepositError> {
+    let (copies, numbers): (BTreeSet<_>, BTreeSet<_>) = copies.into_iter().unzip();
     if copies.is_empty() {
         return Ok(());
     }
     let all = listed(&numbers.iter().chain(revive).copied().collect());
     let shown = shown(&copies);
     let words = format!(
-        "no file was adopted, since spectra of the withdrawn deposit {} are in {} of them: {shown}. \
-         Erase each with `spectramesh withdraw DIGEST`. To publish them all the same, add \
+        "no file was adopted, since spectra of the withdrawn deposit {} are or may be in {} of them: \
+         {shown}. Erase each with `spectramesh withdraw DIGEST`. To publish them all the same, add \
          --revive {all} (revive={all})",
         listed(&numbers),
         copies.len()
@@ -63,7 +81,7 @@ pub async fn refuse_revival(api: &CuratorApi, revive: &[u32]) -> Result<(), Depo
 
 /// Fails with a question if a file that is set aside would replace a deposit which `replace` does
 /// not name. Its sender got no receipt, and may have given it up.
-pub async fn refuse_replacement(api: &CuratorApi, replace: &[u32]) -> Result<(), DepositError> {
+async fn refuse_replacement(api: &CuratorApi, replace: &[u32]) -> Result<(), DepositError> {
     let files = api.driver.query(|machine| Vec::from_iter(machine.set_aside().copied()));
     let reading = api.driver.storage().blocking(move |disk| {
         let with_reading = |digest| Some((digest, disk.library.reading_of(&digest)?));
@@ -92,33 +110,8 @@ pub async fn refuse_replacement(api: &CuratorApi, replace: &[u32]) -> Result<(),
     )))
 }
 
-/// Fails with a question if a file that is set aside has scans of a live deposit which `beside` does
-/// not name and the file does not replace. The other files count too, and go by 0.
-pub async fn refuse_doubling(api: &CuratorApi, beside: &[u32]) -> Result<(), DepositError> {
-    let (files, searched) = api.driver.query(|machine| {
-        let files = machine.set_aside().filter(|it| !machine.is_withdrawn(it));
-        (BTreeSet::from_iter(files.copied()), machine.files_to_be_searched())
-    });
-    if files.is_empty() {
-        return Ok(());
-    }
-    let numbers = BTreeMap::from_iter(searched?.into_iter().chain(files.iter().map(|it| (*it, 0))));
-    let (known, from_log) = (api.shared_scans.clone(), sample_reader(api.driver.clone()));
-    let all = numbers.keys().copied().collect();
-    let looking = api.driver.storage().blocking(move |disk| {
-        let pairs = known.lock().find(&files, &all, disk, from_log)?;
-        let with_reading = |(file, other)| Some((file, disk.library.reading_of(&file)?, other));
-        Ok::<_, library::Error>(Vec::from_iter(pairs.into_iter().filter_map(with_reading)))
-    });
-    let pairs = looking.await?;
-    let (copies, doubled): (BTreeSet<_>, BTreeSet<_>) = api.driver.query(|machine| {
-        let unasked = |&(file, provenance, other)| {
-            let replaced = machine.replaced_by_upload(file, provenance).map(|old| old.digest);
-            let number = numbers[&other];
-            (replaced != Some(other) && !beside.contains(&number)).then_some((file, number))
-        };
-        pairs.iter().filter_map(unasked).unzip()
-    });
+fn refuse_doubling(copies: Copies, beside: &[u32]) -> Result<(), DepositError> {
+    let (copies, doubled): (BTreeSet<_>, BTreeSet<_>) = copies.into_iter().unzip();
     if copies.is_empty() {
         return Ok(());
     }

@@ -29,8 +29,8 @@ fn ask_about_copies(
     is_known: bool,
     given: &Answer,
 ) -> DepositError {
-    let is_removed = |it: &Suspect| matches!(it.standing, Standing::Withdrawn | Standing::Retired);
-    let (removed, live): (Vec<_>, Vec<_>) = same.iter().copied().partition(is_removed);
+    let (removed, live): (Vec<_>, Vec<_>) =
+        same.iter().copied().partition(|it| it.standing.is_removed());
     let name = |it: &Suspect| DepositName { deposit: it.number, digest: library::hex(&it.digest) };
     let [live_names, withdrawn, possible_names] =
         [&live, &removed, possible].map(|all| Vec::from_iter(all.iter().map(name)));
@@ -49,6 +49,10 @@ fn ask_about_copies(
         if possible.iter().any(|it| it.standing == Standing::Lost) {
             words += ". To restore a lost deposit under its number, repeat its command with the \
                       release that deposited it";
+        }
+        if possible.iter().any(|it| it.standing.is_removed()) {
+            words += ". If the node was moved or restored without `withdrawn-hashes/`, copy that \
+                      folder into its `data_dir`, and restart it";
         }
         return DepositError::Asks(words, question);
     }
@@ -84,7 +88,8 @@ fn ask_about_copies(
 
 /// A plain upload is not asked about live deposits, so its receipt tells which it has `doubled`.
 pub fn warn_of_copies(own: u32, doubled: &[u32], is_sure: bool) -> Option<String> {
-    let live = |&number| Suspect { number, digest: [0; _], standing: Standing::Live, likeness: None };
+    let live =
+        |&number| Suspect { number, digest: [0; _], standing: Standing::Live, likeness: None };
     match doubled {
         [] if is_sure => None,
         [] => Some(

@@ -43,7 +43,7 @@ impl Staged {
     ) -> Result<(library::DepositDraft, ParseReport), DepositError> {
         let deposit = (digest, Provenance { replaces, ..request.upload.provenance });
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
-        let rules = (request.skip_invalid, Readers::Current);
+        let rules = (true, Readers::Current);
         parse::draft(&disk.library, builder, request, deposit, rules, visit)
     }
 
@@ -54,11 +54,10 @@ impl Staged {
         record: &RecordedDeposit,
         readers: Readers,
     ) -> Result<Staged, DepositError> {
-        // Files that were taken once are taken again, so nobody need recall --skip-invalid.
         let deposit = (record.digest, record.reading.provenance);
         let builder = disk.library.index().builder();
         let (draft, report) =
-            parse::draft(&disk.library, builder, request, deposit, (true, readers), |_| ())?;
+            parse::draft(&disk.library, builder, request, deposit, (false, readers), |_| ())?;
         Ok(Staged { manifest: disk.library.stage_draft(draft, &request.name)?, report })
     }
 }

@@ -23,6 +23,8 @@ pub struct DepositRequest {
     pub name: String,
     pub skip_invalid: bool,
     pub keeps_unidentified: bool,
+    /// Its sender has made sure that no program has the file open, if that is a database.
+    pub is_closed: bool,
     pub log_level: LogLevel,
     pub upload: Upload,
     pub file: TempFile,
@@ -93,10 +95,14 @@ pub fn draft(
     builder: SegmentBuilder,
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
-    (skip_invalid, readers): (bool, Readers),
+    (is_new, readers): (bool, Readers),
     mut visit: impl FnMut(&TracedEntry) + Send,
 ) -> Result<(DepositDraft, ParseReport), DepositError> {
-    let mut entries = Entries::of(request, skip_invalid, readers)?;
+    // Files that were taken once are taken again, so nobody need recall their flags.
+    let mut entries = Entries::of(request, request.skip_invalid || !is_new, readers)?;
+    if is_new && !request.is_closed && entries.reader.remarks().may_lack_its_log {
+        return Err(DepositError::MayBeOpen);
+    }
     let mut visited = entries.by_ref().inspect(|it| it.iter().for_each(&mut visit));
     let save = |entries: &mut dyn Iterator<Item = _>| {
         let mut count = 0;

@@ -1,5 +1,5 @@
-//! A node that never had a withdrawn deposit, or has lost its disk, gets the deposit's spectrum
-//! hashes from its peers.
+//! A node that never had a withdrawn or retired deposit, or has lost its disk, gets the deposit's
+//! spectrum hashes from its peers.
 //!
 //! **A peer that has hashes and cannot send them breaks the link,** and so counts as silent.
 
@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use library::{Digest, Error, SpectrumHashes, TempFile};
+use net::Level;
 
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
 use super::peer::Peer;
@@ -14,13 +15,13 @@ use crate::machine::LabMachine;
 use crate::storage::Storage;
 
 /// From this version on they are sent in pieces.
-const IN_PIECES: u16 = 18;
+const IN_PIECES: u16 = Level::FOURTH;
 /// Before that they must fit a frame, and a node says nothing of those that do not.
 const FRAME_BYTES: u64 = 128 << 20;
 /// What such a node keeps of a spectrum at most.
 const BYTES_PER_SPECTRUM: u64 = 21;
 
-/// A withdrawn deposit whose hashes this node lacks.
+/// A removed deposit whose hashes this node lacks.
 #[derive(Clone, Copy)]
 pub struct Wanted {
     pub digest: Digest,
@@ -176,7 +177,9 @@ async fn send(storage: &Arc<Storage>, link: &PeerLink, digest: Digest) -> Result
     let whole = storage.blocking(move |_| {
         let mut bytes = Vec::new();
         if file.metadata()?.len() > FRAME_BYTES {
-            return Err(std::io::Error::other("a peer of 0.5.0 cannot take so many hashes; upgrade it"));
+            return Err(std::io::Error::other(
+                "a peer of 0.5.0 cannot take so many hashes; upgrade it",
+            ));
         }
         std::io::Read::read_to_end(&mut &file, &mut bytes).map(|_| bytes)
     });

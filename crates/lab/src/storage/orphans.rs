@@ -14,7 +14,8 @@ pub fn remove(data_dir: &Path) {
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
             let (name, path) = (entry.file_name(), entry.path());
-            let is_orphan = [b".nfs", b".tmp"].iter().any(|it| name.as_encoded_bytes().starts_with(*it));
+            let is_orphan =
+                [b".nfs", b".tmp"].iter().any(|it| name.as_encoded_bytes().starts_with(*it));
             if entry.file_type().is_ok_and(|it| it.is_dir()) {
                 folders.extend(path.starts_with(data_dir.join(INDEX_FOLDER)).then_some(path));
             } else if is_orphan && let Err(error) = fs::remove_file(&path) {

@@ -2,9 +2,12 @@
 //!
 //! **A withdrawn deposit's file stays until its hashes are saved,** so a node always has one of the two.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
-use library::{Digest, Error, ReadingKey, SpectrumHashes};
+use library::spectrum_hashes::has_scans_beyond;
+use library::{Digest, Error, HashSorter, Likeness, ReadingKey, SpectrumHashes};
 
 use super::Storage;
 use super::ready_hashes::LEAST_SPECTRA;
@@ -20,7 +23,9 @@ impl Storage {
         own: &SpectrumHashes,
     ) -> Result<Comparison, Error> {
         held.extend(unnumbered.iter().filter_map(|it| self.reading_key(it)));
-        let held = self.held_index.compare(&held, from_log, own)?;
+        let mut held = self.held_index.compare(&held, from_log, own)?;
+        // A live deposit's name is in the lab's list.
+        held.retain(|_, likeness| *likeness != Likeness::Name);
         let withdrawn = withdrawn.into_iter().filter(|it| self.withdrawn_hashes.has(it));
         let withdrawn = Vec::from_iter(withdrawn.map(|digest| (digest, None)));
         let kept = |digest: &Digest| self.withdrawn_hashes.read(digest);
@@ -28,15 +33,51 @@ impl Storage {
         Ok(Comparison { held, withdrawn, ..Comparison::default() })
     }
 
+    /// Blocks. See [`Comparison::beyond`]. A target whose hashes are gone has no scan.
+    pub fn scans_beyond(
+        &self,
+        own: &SpectrumHashes,
+        taken_back: &[Digest],
+        targets: &[Digest],
+    ) -> Result<BTreeSet<(Digest, Digest)>, Error> {
+        let mut beyond = BTreeSet::new();
+        for target in targets.iter().filter(|target| taken_back.iter().any(|it| it != *target)) {
+            let other = match self.withdrawn_hashes.has(target) {
+                true => self.withdrawn_hashes.read(target)?,
+                false if self.library.holds(target) => self.hashes_of(target)?,
+                false => SpectrumHashes::default(),
+            };
+            for withdrawn in taken_back {
+                if has_scans_beyond(own, &self.withdrawn_hashes.read(withdrawn)?, &other)? {
+                    beyond.insert((*withdrawn, *target));
+                }
+            }
+        }
+        Ok(beyond)
+    }
+
     /// Blocks.
     pub fn reading_key(&self, digest: &Digest) -> Option<ReadingKey> {
         Some((*digest, self.library.reading_of(digest)?.entries))
     }
 
-    /// Blocks. Those of a file in the log.
+    /// Blocks. It reads the whole file from the log.
+    pub fn hash_file(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
+        let mut sorter = self.library.hash_sorter();
+        let name = self.library.replay(digest, |it| sorter.push(it))?.name;
+        Ok(self.finish_hashes(sorter, &name)?)
+    }
+
+    /// Blocks. The `sorter` has all the entries of the file with this `name`.
+    pub fn finish_hashes(&self, mut sorter: HashSorter, name: &str) -> io::Result<SpectrumHashes> {
+        sorter.push_name(&formats::run_stem(name), &self.names.keys.all());
+        sorter.finish()
+    }
+
+    /// Blocks. Those of a file in the log, to be stored and not to be sought.
     pub fn hashes_of(&self, digest: &Digest) -> Result<SpectrumHashes, Error> {
         let ready = self.reading_key(digest).and_then(|key| self.ready_hashes.read(&key));
-        ready.map_or_else(|| self.library.spectrum_hashes(digest), Ok)
+        ready.map_or_else(|| self.hash_file(digest), Ok)
     }
 
     /// Blocks. Whether a file of so many `spectra` should have its hashes ready, and has not.
@@ -57,7 +98,7 @@ impl Storage {
         Ok(())
     }
 
-    /// Saves the hashes of a withdrawn deposit, if the log has its file. After that the file may go.
+    /// Saves the hashes of a removed deposit, if the log has its file. After that the file may go.
     pub async fn keep_hashes(self: Arc<Self>, digest: Digest) -> Result<(), Error> {
         let is_due = move |disk: &Storage| {
             !disk.withdrawn_hashes.has(&digest) && disk.library.holds(&digest)

@@ -94,7 +94,8 @@ impl WithdrawnHashes {
             if read_in(folder, digest).is_ok_and(|it| it.is_empty() == hashes.is_empty()) {
                 return sync_names(folder);
             }
-            let mut draft = files::Draft::open(&place_in(folder, digest)?, files::Access::Mode(0o600))?;
+            let mut draft =
+                files::Draft::open(&place_in(folder, digest)?, files::Access::Mode(0o600))?;
             hashes.write(digest, &mut draft)?;
             draft.commit().and_then(|()| sync_names(folder))
         });
@@ -146,9 +147,12 @@ fn sizes_in(folder: &Path) -> io::Result<HashMap<Digest, u64>> {
     for file in files {
         let file = file?;
         let name = file.file_name();
-        let digest_at = |start| blake3::Hash::from_hex(name.as_encoded_bytes().get(start..start + 64)?).ok();
+        let digest_at =
+            |start| blake3::Hash::from_hex(name.as_encoded_bytes().get(start..start + 64)?).ok();
         match (digest_at(0), digest_at(1)) {
-            (Some(digest), _) if name.len() == 64 => _ = sizes.insert(digest.into(), file.metadata()?.len()),
+            (Some(digest), _) if name.len() == 64 => {
+                _ = sizes.insert(digest.into(), file.metadata()?.len())
+            }
             (None, Some(_)) => _ = fs::remove_file(file.path()),
             _ => {}
         }

@@ -89,3 +89,28 @@ fn a_running_node_asks_again_after_another_has_started() {
     let (basis, deposit) = asked.remove(0);
     assert_eq!(change(&mut directory, LabChange::RecordSince(basis, deposit)), Ok(1));
 }
+
+/// Or the record of a file that it erases could still arrive.
+#[test]
+fn a_node_does_nothing_with_a_file_that_is_set_aside_until_its_start_is_noted() {
+    let mut directory = directory();
+    let late = held_request(&mut started(&mut directory), &mut directory);
+    let boot = Boot { is_ledger_whole: true, files: vec![[1; 32]], ..Boot::default() };
+    let (mut node, mut now) =
+        (LabMachine::new(boot, DualClockInstant::now()), DualClockInstant::now());
+    let (mut reads, mut events) = (0, Vec::new());
+    while reads < 5 {
+        now.monotonic += std::time::Duration::from_millis(100);
+        for action in node.handle(events.pop().unwrap_or(Event::Timer), now) {
+            assert!(!matches!(action, Action::Describe(..) | Action::Discard(_)));
+            if let Action::Read { notes_start, .. } = action {
+                assert!(notes_start);
+                events.push(Event::Read(Err(DirectoryError::Unavailable("it is cut off".into()))));
+                reads += 1;
+            }
+        }
+    }
+    assert_eq!(change(&mut directory.clone(), late.clone()), Ok(1));
+    started(&mut directory);
+    assert_eq!(change(&mut directory, late), Err(DirectoryError::NewEra));
+}

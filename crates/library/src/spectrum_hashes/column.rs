@@ -59,7 +59,8 @@ impl Column {
 pub fn merged<T: Ord>(
     sorted: impl IntoIterator<Item: Iterator<Item = io::Result<T>>>,
 ) -> impl Iterator<Item = io::Result<T>> {
-    let is_less = |one: &io::Result<T>, other: &io::Result<T>| one.as_ref().ok() < other.as_ref().ok();
+    let is_less =
+        |one: &io::Result<T>, other: &io::Result<T>| one.as_ref().ok() < other.as_ref().ok();
     sorted.into_iter().kmerge_by(is_less)
 }
 

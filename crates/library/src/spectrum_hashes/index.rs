@@ -124,7 +124,8 @@ impl HashIndex {
         read: &(impl Fn(&Digest) -> Result<SpectrumHashes, Error> + Sync),
         threads: usize,
     ) -> Result<Vec<Arc<Table>>, Error> {
-        let if_whole = |it: &mut Tables| Ok(it.uncovered(deposits).is_empty().then(|| it.all.clone()));
+        let if_whole =
+            |it: &mut Tables| Ok(it.uncovered(deposits).is_empty().then(|| it.all.clone()));
         // A third round follows only if a table was found damaged meanwhile.
         for _ in 0..3 {
             if let Some(tables) = self.with_tables(if_whole)? {

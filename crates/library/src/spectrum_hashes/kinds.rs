@@ -36,9 +36,11 @@ pub const POSITIONS: usize = 2;
 pub const STORED_KINDS: usize = 3;
 /// See [`time_hash`]. These are stored among the exact ones: whoever seeks one knows its kind.
 pub const TIMES: usize = 3;
+/// Of the run's name, with a key of the lab. These are stored likewise.
+pub const NAME: usize = 4;
 /// Any of [`hashes_of_run`]. These are only sought.
-pub const RUN: usize = 4;
-pub const KINDS: usize = 5;
+pub const RUN: usize = 5;
+pub const KINDS: usize = 6;
 
 /// Those of a scan that is not deposited, such as one that no search has identified.
 pub fn hashes_of_run(spectrum: &Spectrum) -> impl Iterator<Item = u64> + use<> {
@@ -96,7 +98,8 @@ fn fine_hash(strongest: &[(f64, f64)]) -> Option<u64> {
 type Shape = [[u32; 2]; STRONGEST_PEAKS];
 
 fn shape_of(strongest: &[(f64, f64)], steps: f64) -> Option<Shape> {
-    let strongest @ [(_, highest), .., (_, lowest)] = *strongest.first_chunk::<STRONGEST_PEAKS>()?;
+    let strongest @ [(_, highest), .., (_, lowest)] =
+        *strongest.first_chunk::<STRONGEST_PEAKS>()?;
     // The quarter keeps ions of one and of two charges away from the edges.
     let mass = |mz: f64| (mz / MASS_SPACING + 0.25) as u32;
     let step = |height: f64| (steps * (height / highest).sqrt()).round() as u32;
@@ -119,6 +122,12 @@ pub fn time_hash(spectrum: &Spectrum, trace: &Trace) -> Option<u64> {
     let precursor = spectrum.precursor_mz / PRECURSOR_STEP;
     let bytes = [trace.scan?, time.round() as u64, precursor.round() as u64].map(u64::to_le_bytes);
     Some(number_of(HASHER.clone().update(bytes.as_flattened())))
+}
+
+/// A name may tell of a patient and can be guessed, so its hash is of no use without the `key`.
+pub fn name_hash(key: &[u8; 32], run: &str) -> u64 {
+    let key = blake3::derive_key("spectramesh name of a run 1", key);
+    number_of(blake3::Hasher::new_keyed(&key).update(run.as_bytes()))
 }
 
 /// The m/z and the height of each, the strongest first.

@@ -2,7 +2,10 @@
 
 use std::io;
 
-use super::kinds::{COARSE, EXACT, KINDS, POSITIONS, RUN, STORED_KINDS, TIMES};
+use itertools::Itertools;
+
+use super::column::merged;
+use super::kinds::{COARSE, EXACT, KINDS, NAME, POSITIONS, RUN, STORED_KINDS, TIMES};
 use super::set::SpectrumHashes;
 use super::table::Member;
 
@@ -17,6 +20,8 @@ const ONE_COARSE_IN: usize = 64;
 /// What a file has in common with a deposit, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Likeness {
+    /// Their runs have the same name.
+    Name,
     /// Some of their scans have the same number, time and precursor, with other peaks. The peaks may
     /// have been picked anew, or a method with a fixed cycle may have been run twice.
     Times,
@@ -35,6 +40,29 @@ pub type Shared = [[usize; STORED_KINDS]; KINDS];
 /// of the coarse ones, and a replicate has under a hundredth.
 pub fn show_a_copy(shared: usize, among: usize) -> bool {
     shared > 0 && 8 * shared >= among
+}
+
+/// Whether a file with these `own` hashes has scans of one `deposit` that an `other` lacks.
+pub fn has_scans_beyond(
+    own: &SpectrumHashes,
+    deposit: &SpectrumHashes,
+    other: &SpectrumHashes,
+) -> io::Result<bool> {
+    let count = |kind: usize| {
+        let sets = [other, deposit, own].into_iter().enumerate();
+        let all =
+            merged(sets.map(|(nth, set)| set.columns[kind].iter().map_ok(move |it| (it, nth))));
+        // The sets that have a hash follow each other in that order.
+        all.process_results(|all| {
+            let triples = [(0, usize::MAX)].into_iter().chain(all).tuple_windows();
+            triples
+                .filter(|&(before, (hash, nth), next)| {
+                    (nth, next) == (1, (hash, 2)) && before != (hash, 0)
+                })
+                .count()
+        })
+    };
+    Ok(count(EXACT)? > 0 || count(COARSE)? >= MANY_COARSE)
 }
 
 pub fn likeness(
@@ -64,7 +92,8 @@ pub fn likeness(
         match (has_positions, shared[TIMES][EXACT] >= LEAST_TIMES) {
             (true, true) => Some(Likeness::Scans),
             (true, false) => Some(Likeness::Positions),
-            (false, has_times) => has_times.then_some(Likeness::Times),
+            (false, true) => Some(Likeness::Times),
+            (false, false) => (shared[NAME][EXACT] > 0).then_some(Likeness::Name),
         }
     })
 }

@@ -13,7 +13,9 @@ use itertools::Itertools;
 use spectra::TracedEntry;
 
 use super::column::{Column, NumberReader, merged, write_number};
-use super::kinds::{EXACT, KINDS, POSITIONS, RUN, STORED_KINDS, TIMES, hashes_of, time_hash};
+use super::kinds::{
+    EXACT, KINDS, NAME, POSITIONS, RUN, STORED_KINDS, TIMES, hashes_of, name_hash, time_hash,
+};
 use crate::Digest;
 
 /// So many are sorted in memory at a time, which takes 8 MB.
@@ -48,6 +50,11 @@ impl HashSorter {
     /// Takes one of [the hashes of the file's run](super::hashes_of_run).
     pub fn push_of_run(&mut self, hash: u64) {
         self.extend([(RUN, hash)]);
+    }
+
+    /// Takes the name of the file's `run`, under each of the lab's `keys`.
+    pub fn push_name(&mut self, run: &str, keys: &[[u8; 32]]) {
+        self.extend(keys.iter().map(|key| (NAME, name_hash(key, run))));
     }
 
     fn extend(&mut self, hashes: impl IntoIterator<Item = (usize, u64)>) {
@@ -122,7 +129,8 @@ impl SpectrumHashes {
 
     /// Those that a deposit keeps as this stored `kind`, with their count.
     pub(super) fn stored(&self, kind: usize) -> (usize, impl Iterator<Item = io::Result<u64>>) {
-        let columns = [kind].into_iter().chain((kind == EXACT).then_some(TIMES));
+        let columns =
+            [kind].into_iter().chain([TIMES, NAME].into_iter().filter(move |_| kind == EXACT));
         let columns = columns.map(|it| &self.columns[it]);
         let count = match kind {
             POSITIONS => self.sampled,
@@ -131,8 +139,9 @@ impl SpectrumHashes {
         (count, merged(columns.map(Column::iter)).take(count))
     }
 
-    /// Each with its kind, in order.
+    /// Each with its kind, in order. Only those that were sorted from a file's entries can be sought.
     pub(super) fn all(&self) -> impl Iterator<Item = io::Result<(u64, usize)>> {
+        assert!(self.opened.is_none(), "stored hashes no longer tell all their kinds");
         let columns = self.columns.iter().enumerate();
         merged(columns.map(|(kind, column)| column.iter().map_ok(move |hash| (hash, kind))))
     }

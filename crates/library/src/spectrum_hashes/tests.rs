@@ -145,7 +145,8 @@ fn a_few_peaks_are_a_scan_only_with_their_peptide_or_their_precursor_and_no_peak
 fn what_a_hash_stands_for_never_changes() {
     let mz = Vec::from_iter((1..=10).map(|it| 100.25 * f64::from(it)));
     let spectrum = Spectrum { precursor_mz: 1.0, charge: None, intensity: mz.clone(), mz };
-    let hashes = [17064635402073189641, 9228715177178134770, 8595258966560872849, 17615760575112945514];
+    let hashes =
+        [17064635402073189641, 9228715177178134770, 8595258966560872849, 17615760575112945514];
     assert_eq!(hashes_of(&spectrum, "").map(|it| it.unwrap().1), hashes);
     let trace = Trace { id: None, scan: Some(7), retention_time_s: Some(61.5) };
     assert_eq!(time_hash(&spectrum, &trace), Some(1));
@@ -205,7 +206,8 @@ fn stored_hashes_open_only_whole_and_for_their_own_deposit() {
 fn hashes_that_were_sorted_on_the_disk_are_stored_as_three_sorted_lists() {
     let entries = [injection(0, 0..4000), injection(0, 0..500)].concat();
     let mut lists = <[Vec<u64>; 3]>::default();
-    for (kind, hash) in entries[..4000].iter().flat_map(|it| hashes_of(&it.spectrum, "")).flatten() {
+    for (kind, hash) in entries[..4000].iter().flat_map(|it| hashes_of(&it.spectrum, "")).flatten()
+    {
         lists[kind].push(hash);
     }
     lists.iter_mut().for_each(|it| it.sort_unstable());
@@ -232,7 +234,8 @@ fn rounded_scans_are_known_among_many_others() {
         let mut file = changed(injection(0, scans), |it| {
             it.mz.iter_mut().for_each(|mz| *mz = (*mz * 1e2).round() / 1e2);
             let highest = it.intensity.iter().copied().fold(0.0, f64::max);
-            let scale = |height: f64| top_height.map_or(height, |it| (it * height / highest).round());
+            let scale =
+                |height: f64| top_height.map_or(height, |it| (it * height / highest).round());
             it.intensity.iter_mut().for_each(|height| *height = scale(*height));
         });
         file.extend(injection(1, 0..2000));
@@ -247,7 +250,8 @@ fn scans_whose_peaks_were_picked_anew_are_known_by_their_times() {
     let run = |number, first_scan: u32| {
         let scans = injection(number, 0..200).into_iter().zip(first_scan..);
         Vec::from_iter(scans.map(|(entry, index)| {
-            let spectrum = Spectrum { precursor_mz: f64::from(400 + index - first_scan), ..entry.spectrum };
+            let spectrum =
+                Spectrum { precursor_mz: f64::from(400 + index - first_scan), ..entry.spectrum };
             Entry { index, spectrum, ..entry }
         }))
     };
@@ -255,4 +259,14 @@ fn scans_whose_peaks_were_picked_anew_are_known_by_their_times() {
     let find = |file: &[Entry]| lab.find(&index_in(&folder), file, &[]);
     assert_eq!(find(&run(1, 1)[50..55]), [(0, Likeness::Times)]);
     assert_eq!(find(&run(1, 2)), []);
+}
+
+#[test]
+fn a_file_is_beyond_another_deposit_only_by_scans_that_this_lacks() {
+    let is_beyond = |scans: [Range<u32>; 3]| {
+        let [own, deposit, other] = scans.map(|it| hashes(&injection(0, it)));
+        has_scans_beyond(&own, &deposit, &other).unwrap()
+    };
+    assert!(is_beyond([0..51, 0..100, 0..50]) && is_beyond([7..8, 0..100, 0..0]));
+    assert!(!is_beyond([0..50, 0..100, 0..50]) && !is_beyond([0..200, 0..100, 0..100]));
 }
