@@ -46,8 +46,16 @@ class Curator:
         outcome = self.at(lab, node, "POST", f"/v1/deposits?{query}" + "&skip_invalid=true" * (data.flaw(name) == "skip"), body, timeout=timeout, headers=version_header(seen))
         if isinstance(outcome["body"], dict):
             outcome["body"].pop("warnings", None)
+        if "new" not in options and self.is_in_doubt(lab, outcome):
+            return self.send(lab, node, name, why, timeout, seen, new="true", **options)
         self.record.note("deposit", name=name, why=why, timeout=timeout, replaces=options.get("replace"), seen_at=seen_at(seen), **outcome)
         return outcome
+
+    def is_in_doubt(self, lab: str, outcome: dict) -> bool:
+        """A lone node may lose its disk between a withdrawal and the saving of its hashes. It then asks about every file, as copies.md says."""
+        question = isinstance(outcome["body"], dict) and outcome["body"].get("question")
+        is_lone = len(self.layout["labs"][lab]["nodes"]) == 1
+        return bool(is_lone and question and question["possible"] and not question["same"] and not question["withdrawn"])
 
     def put_context(self, lab, node, receipt, context, headers):
         return self.at(lab, node, "PUT", f"/v1/deposits/{receipt['deposit']}/context", json.dumps(context), headers={"If-Match": f'"{receipt["digest"]}"', **headers})

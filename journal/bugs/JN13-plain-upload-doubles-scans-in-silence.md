@@ -1,24 +1,22 @@
 # JN13: A plain upload doubles live scans with no word
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
-## How it shows
-
-**Plain use. Ran.** A plain upload by HTTP doubles live scans with no word in its receipt, so `distinct: "spectrum"` and sightings count them twice. Section 8 allows it.
+A file was sent again by plain HTTP, with one more line break. It got the receipt of a new file, and each of its scans counted twice.
 
 ## Cause
 
-A plain upload is looked up only among the withdrawn deposits.
+A plain upload was looked up only among the withdrawn deposits.
 
-## Proposed fix
+## Fix
 
-Say in the receipt how many scans the lab has already, once its tables exist.
+It is looked up among the live ones while it gets its number, and a warning in its receipt names those that it has doubled. It is still saved, since scripts may rely on that. If the node has not hashed all its deposits within a second, the receipt says that it cannot tell.
 
-## As the tester of suspected losses staged it
+## What it cost
 
-- **What happens.** With one more line break, a file gets 201 and the receipt of a new one. `distinct: "spectrum"` gives each scan twice. Section 8 allows the doubling, so the probe asks only that the receipt tell of it.
-- **Probe.** `plain_upload_doubles_scans_in_silence.py`
+Every plain upload is hashed. [The journal](../hashes-before-need.md) has the times.
 
 ## Tests
 
-[`plain_upload_doubles_scans_in_silence`](../../checks/probes/removals/plain_upload_doubles_scans_in_silence.py) is expected to fail.
+- The probe [`plain_upload_doubles_scans_in_silence`](../../checks/probes/removals/plain_upload_doubles_scans_in_silence.py)
+- `the_receipt_of_a_plain_upload_names_the_live_deposits_that_it_doubles_at_any_node` in `crates/cli/tests/custody/hashes.rs`

@@ -1,19 +1,11 @@
 # JN36: A node that has just restarted may erase a file whose record is on its way, and be `damaged`
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Suspected in 0.5.0 by a reading of the journal, the tests and the documents. **It cannot happen, and nothing was changed.**
 
-## How it shows
-
-**A crash and a race.** A node that has just restarted does not wait for a record that its last run sent. By W130's page, it could then erase a file whose record arrives, and be `damaged`. There is no receipt. The note of the start may already close this.
-
-## Cause
-
-`given_up` in `crates/lab/src/machine/unnumbered.rs` lives in memory.
-
-## Proposed fix
-
-Erase no set-aside file in the first 15 s, or add a scene that shows it to be safe.
+A node that restarts forgets which records it has sent, and so does not wait for them before it erases a file that is set aside. But it erases none before a read of the directory has succeeded,
+and until one has, every read first notes the node's start. From then on the directory refuses every record that was sent before, so the read has all that can ever arrive.
 
 ## Tests
 
-There is none yet: it was only read, and no probe is written yet.
+- `a_node_does_nothing_with_a_file_that_is_set_aside_until_its_start_is_noted` in `crates/lab/tests/lab/former_self.rs`
+- `a_request_of_a_nodes_former_self_gets_no_number` in `crates/lab/tests/lab/former_self.rs`

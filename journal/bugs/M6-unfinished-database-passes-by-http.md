@@ -1,15 +1,21 @@
 # M6: An unfinished database is saved short by HTTP
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+Found by the developer of [its first fix](X1-damaged-database-is-saved-short.md), and it was taken for an inherent limit.
 
-It is what [the fix of M6](X1-damaged-database-is-saved-short.md) left, as its developer recorded. It was taken for an inherent limit.
+A database in WAL mode was uploaded by plain HTTP while its writer was open. The lab saved it without the entries of its `-wal` file, and only warned.
 
-A database in WAL mode is uploaded by HTTP while its writer is open. The lab gets only the main file, so the entries in the `-wal` file are lost. The commands and Python refuse such a file, and the receipt warns of every database in WAL mode.
+## Cause
+
+The bytes are a sound, earlier state of the database, so the lab cannot tell it from a closed one.
+
+## Fix
+
+The header shows WAL mode, so the lab answers 428 until the upload says `closed=true`. The commands and Python look for the `-wal` file themselves, and need no flag. Nor does a repeat or a restore.
+
+## What it cost
+
+A script that uploads closed databases in WAL mode must add the parameter.
 
 ## Tests
 
-It can have none that a fix would pass, since the bytes that the lab gets are a sound, earlier state of the database. To refuse every file in WAL mode would refuse closed ones too.
-
-## What is still open
-
-To take the file is a choice. Its header shows WAL mode, so the lab can refuse it until the client says that the database is closed.
+- The probe [`open_blib_is_saved_short_by_http`](../../checks/probes/readers/open_blib_is_saved_short_by_http.py)

@@ -1,15 +1,22 @@
 # SU9: A later version of a library revives the scans that a withdrawal took out of it
 
-It is open. Found in 0.5.0 by the tester of suspected losses.
+Found in 0.5.0 by the tester of suspected losses.
 
-## How it shows, and why
+A library was withdrawn for one patient's scans, and a clean version replaced it. The next version had those scans again, and `--replace=2` saved it with no word.
 
-- **Promise.** Contract, section 8: an upload with any scan of a withdrawn deposit N gets 409, "unless it replaces N or has `revive=N`". `copies.md` exempts "the earlier readings of the same deposit", which is wider than the contract, and is in neither list.
-- **What happens.** A curator withdraws a library for one patient's scans. The clean version is refused until it has `--replace=1`, as the lab advises. The next version has those scans again, and `--replace=2` saves it with no word. All 50 are searched.
-- **Cause.** `judge_copies` in `verdict/copies.rs` spares a replacement from every deposit of its chain, also from one that a curator withdrew, and for scans that the replaced deposit lacks.
-- **Fix.** If a curator withdrew an earlier reading, ask about those of its scans that the named deposit does not have.
-- **Probe.** `later_version_revives_what_a_withdrawal_took_out.py`
+## Cause
+
+A replacement was excused from every reading of its chain, whatever its target had.
+
+## Fix
+
+A reading that a curator has withdrawn is excused only for the scans that the target has too (`has_scans_beyond`).
+
+## What it cost
+
+Such a replacement reads the hashes of both deposits. [HA2](HA2-later-version-revives-what-a-replacement-took-out.md) is what remains.
 
 ## Tests
 
-[`later_version_revives_what_a_withdrawal_took_out`](../../checks/probes/removals/later_version_revives_what_a_withdrawal_took_out.py) is expected to fail.
+- The probe [`later_version_revives_what_a_withdrawal_took_out`](../../checks/probes/removals/later_version_revives_what_a_withdrawal_took_out.py)
+- `a_replacement_is_asked_only_about_withdrawn_scans_that_its_target_lacks` in `crates/cli/tests/custody/hashes.rs`

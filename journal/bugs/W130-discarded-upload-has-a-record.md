@@ -6,4 +6,4 @@ The lab's simulation found it. No release has it. A replacement's record got no 
 
 An upload has a file erased only after the time in which its record could arrive, and after a read of the directory (`lab/machine/requests/discarding.rs`). Until then it gets 503.
 
-A node that has just restarted does not wait for a record that its last run sent.
+A node that has just restarted need not wait for a record that its last run sent ([JN36](JN36-restarted-node-forgets-a-record.md)).

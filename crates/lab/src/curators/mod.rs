@@ -13,6 +13,7 @@ mod entries;
 mod error;
 mod given_context;
 mod handover;
+mod hashing_wait;
 mod known_files;
 mod parse;
 mod pieces;

@@ -71,7 +71,8 @@ impl Curator<'_> {
     ) -> Result<DepositReceipt, Refusal> {
         let seen = self.call((Method::GET, &[200]), node, "removals?confirmed=true", Bytes::new());
         let seen = parse(seen.await?)?;
-        let url = format!("{}/v1/deposits?name={name}&revive=0", self.lab.urls()[node]);
+        // A lab that loses its disks during a withdrawal has no hashes of it, and asks about every file.
+        let url = format!("{}/v1/deposits?name={name}&revive=0&new=true", self.lab.urls()[node]);
         let reply = self.http.post_as_seen(&url, &self.lab.token, (file, &seen), self.timeout);
         parse(body_of(reply.await, &[200, 201])?)
     }
