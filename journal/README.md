@@ -74,6 +74,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [copies-by-their-spectra.md](copies-by-their-spectra.md) | The lab knows a renamed copy by all the spectra of its run, however the first was deposited |
 | [contexts.md](contexts.md) | Where a deposit's context lives, and why a filter stays exact while a correction spreads |
 | [context-versions.md](context-versions.md) | Why no earlier or failed write undoes a correction, and how a context follows a replacement |
+| [hashes-before-need.md](hashes-before-need.md) | A node keeps a file until its hashes are saved, writes them early, and knows rounded and re-picked copies |
 | [spectrum-hashes.md](spectrum-hashes.md) | A lab knows a run by its scans, in sorted tables that are built on demand. It replaces the samples of the entry above, and the rows of peptides and the dates of the entry below |
 | [watcher-asks.md](watcher-asks.md) | One rule for `lab watch`, and what a lab can prove to be new. It replaces the fixes on the watcher's older bug pages |
 | [only-a-request-numbers.md](only-a-request-numbers.md) | What becomes of a file that has no number |
