@@ -925,3 +925,8 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | Its operator, in `does_directory_keep_more`, and its administrator | The operator also knows the readings of replaced runs' receipts. The administrator is refused as by the real leader (SU3) | They follow the product. No check changed. No second reader yet |
 | Its checks of readings and of contexts | A lab at rest must search the reading of each standing receipt, and a lost context is promised again once it is corrected | Stricter. No second reader yet |
 | `a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_new_digest` (TC1) | The first digest now gets 409 and leaves the revival, whose own digest then withdraws it | The old one required the bug. The last assertion is the same. No second reader yet |
+| `the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is_not` | It no longer demands that plain uploads leave no `hashes/`, since their receipts need that (JN13). A new test demands it of generated deposits | Narrower, by design. No second reader yet |
+| `a_run_whose_hashes_are_gone_is_asked_about_until_it_is_shown_or_waived` | A library passed although hashes were lost. It must now be asked, and pass with `new=true` (TO5) | Stricter. No second reader yet |
+| The unit tests of spectrum hashes | They use the streaming interface. The tables may take 32 bytes a spectrum in place of 22, for the fine hash | The same verdicts, and the three old hashes keep their values. No second reader yet |
+| The curators of the promise check, `chaos` and `bench mesh` | A lab that loses its disk between a withdrawal and the saving of its hashes now asks about every file (TO5). The first answers that doubt with `new=true` at a lone node, and the others always send it | It answers no question about a shared scan. The files are unchanged. No second reader yet |
+| `blib_loses_its_write_ahead_log` | Its writer moved to a kit, which the probe of M6 shares | The same scene. No second reader yet |

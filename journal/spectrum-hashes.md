@@ -1,5 +1,7 @@
 # A lab knows a run by its scans
 
+This is the design of 0.5.0. [Since then](hashes-before-need.md) the hashes are written ahead of need, and there are three more kinds.
+
 ## The problem
 
 "Is this a copy?" had seven answers: the bytes, the sources, the digest of the run's own file, a sample of 128 spectra, rows of peptides, names and start times. Each stood in for the question whether a scan is already here, and
