@@ -20,7 +20,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | AS8 | [With Entra ID, a new client locks everybody out of their names](AS8-new-client-locks-everybody-out.md) |
 | AS9 | [With AD FS, no login begins](AS9-both-names-of-the-page-stop-every-login.md) |
 | AS10 | [A Parquet table loses the quotes of its titles, and is refused](AS10-parquet-loses-the-quotes-of-titles.md) |
-| AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
 | AS12 | [The recipe for Comet fails on two kinds of sound run, and no reason is shown](AS12-comet-fails-without-a-reason.md) |
 | AS13 | [One sound Parquet table aborts the command, and another is refused](AS13-sound-parquet-tables-are-not-read.md) |
 | AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
@@ -43,12 +42,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO3, CL16 | [A bare `--replace` with `--keep-unidentified` erases the deposit of another table or run of the same file](CO3-whole-run-takes-another-tables-deposit.md) |
 | CO4 | [A withdrawal leaves the whole run on the disk, if its upload without a table was set aside](CO4-withdrawal-leaves-the-whole-run.md) |
 | CO6, CL18 | [A late upload of labels withdraws and erases a later deposit](CO6-late-labels-erase-a-later-deposit.md) |
-| CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
 | CO8 | [Two unrelated whole runs pass for copies if each has a scan with the same few peaks](CO8-stray-peak-makes-two-runs-one.md) |
 | CO9 | [Just after a failed upload, a late `--replace` erases a later deposit](CO9-failed-upload-lets-a-late-replace-through.md) |
 | CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
-| CO11, JN8 | [A withdrawal on a full disk forgets the deposit's scans](CO11-withdrawal-on-a-full-disk-forgets-its-scans.md) |
-| CO13, JN9 | [Withdrawn scans come back if they are rounded and merged with others](CO13-rounded-scans-come-back-among-others.md) |
 | CO16 | [A lab that has ever had a retirement can be `unproven` for 2 s whenever the directory restarts](CO16-old-retirement-makes-a-lab-unproven.md) |
 | D5 | [an answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | DF1 | [`identify --fasta` sends the file's peptides to every lab](DF1-fasta-peptides-go-to-every-lab.md) |
@@ -75,6 +71,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | FI10 | [The Parquet tables of QPX and OpenMS are read in part, so a decoy or another run's match can be saved](FI10-nested-parquet-tables-are-read-in-part.md) |
 | FI11 | [A run of negative ions is saved as positive](FI11-negative-ions-are-saved-as-positive.md) |
 | HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
+| HA1 | [A few withdrawn scans come back among many others if their heights are rounded to two or three digits](HA1-few-scans-with-rough-heights-come-back.md) |
+| HA2 | [A later version of a library revives the scans that a replacement took out of it](HA2-later-version-revives-what-a-replacement-took-out.md) |
 | JN1 | [After restores and several faults, a run can be left with no reading](JN1-run-is-left-with-no-reading.md) |
 | JN2 | [A node that calls a file off by itself may erase a revival that has a receipt](JN2-node-may-erase-a-published-revival.md) |
 | JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
@@ -85,8 +83,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
 | JN11 | [A late replacement revives a withdrawn run](JN11-late-plain-replace-revives-a-withdrawn-run.md) |
 | JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
-| JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
-| JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
 | JN15 | [After a move by a clone or an old `join`, the old machine gives a withdrawn deposit](JN15-old-machine-outlives-a-move-without-a-handover.md) |
 | JN16 | [A lab's nameless entries hide its own match](JN16-nameless-entries-hide-their-labs-own-match.md) |
 | JN17 | [A few confident variants are wrong, and no error rate counts them](JN17-confident-variants-have-no-error-rate.md) |
@@ -108,7 +104,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN33 | [After a restore under load, a replica can be unwell for 40 s](JN33-replica-is-unwell-after-a-restore.md) |
 | JN34 | [The page shows no error if its gateway goes while it loads](JN34-failed-load-shows-no-error.md) |
 | JN35 | [After a power cut that damages a ledger, a lab can need its curator although nothing was lost](JN35-damaged-ledger-needs-a-curator.md) |
-| JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN37 | [The directory's memory grows with each withdrawal and login, for good](JN37-directory-grows-with-logins.md) |
 | JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
 | JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
@@ -119,7 +114,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN44 | [During an upgrade that changes the readers, a lab can refuse sound files with 503](JN44-two-readers-race-in-an-upgrade.md) |
 | JN45 | [Under ordinary faults, fewer than 98% of the batches can be good](JN45-chaos-misses-its-goal.md) |
 | JN46 | [A gateway that has missed an accepted loss goes on without the lab](JN46-gateway-misses-an-accepted-loss.md) |
-| JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
 | JN49 | [`status` calls a replica well although its log's file hangs](JN49-status-misses-a-hanging-log.md) |
 | JN50 | [Clients stay at a gateway that reaches only some labs](JN50-clients-stay-at-a-partly-cut-gateway.md) |
@@ -149,19 +143,15 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | K92 | [A new leader forgot which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
-| LI1, CO15 | [The scans of a large withdrawn deposit come back](LI1-large-withdrawn-deposit-comes-back.md) |
-| LI2 | [Withdrawing a large deposit kills a node with little memory, and again at every start](LI2-withdrawal-kills-a-small-node-for-good.md) |
 | LI3 | [Over TLS, a request's deadline begins only when its first 16 KB have come](LI3-first-tls-record-delays-the-deadline.md) |
 | LI4 | [A gateway that is starved in pauses of under 100 ms answers late](LI4-starved-gateway-misdates-requests.md) |
 | LI5 | [Look-ups over a wide mesh take a gateway's memory without bound](LI5-wide-lookups-swell-a-gateway.md) |
 | LI6 | [A full port resets connections in the middle of a search, while thousands are idle](LI6-full-port-drops-running-searches.md) |
 | LI9 | [Spectra at the limit of peaks take a small node far beyond its memory, and it then refuses every deposit](LI9-long-spectra-pass-a-labs-memory.md) |
 | LI10 | [One curator's large files hold up every other curator](LI10-large-uploads-hold-up-other-curators.md) |
-| LI11 | [A node that restarts after a large withdrawal answers nobody until it has hashed the whole deposit](LI11-restart-after-a-large-withdrawal-is-slow.md) |
 | LM1 | [A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts](LM1-removal-misses-a-cut-off-gateway.md) |
 | LM2 | [A researcher who may search a lab can read most of its contexts](LM2-researcher-reads-most-contexts.md) |
 | LM3 | [New gateways still get the precursor bins of a withdrawn deposit](LM3-bins-outlast-a-withdrawal.md) |
-| M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | N14 | [A heavy load that comes in bursts is still refused long after a fault](N14-load-in-bursts-is-refused-after-a-fault.md) |
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | OP1 | [After a lab gains a third node, a cut-off node gives withdrawn deposits and misses new ones](OP1-third-node-leaves-a-cut-off-peer-stale.md) |
@@ -198,7 +188,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
 | SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
 | SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
-| SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | US2 | [A sample is `detected` for the wrong strain, on another sample's peptides](US2-strain-is-detected-by-another-samples-peptides.md) |
@@ -266,6 +255,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | A16 | [withdrawn data stayed on the disk of a healthy node](A16-withdrawn-data-stays.md) |
 | A17 | [a log file that could not be opened never counted as lost](A17-unopenable-file-never-lost.md) |
 | A18 | [the daily check of the log read the page cache](A18-check-reads-the-cache.md) |
+| AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
 | B1 | [MS2PIP 4's libraries got modifications on the wrong residue](B1-modification-on-the-wrong-residue.md) |
 | B2 | [Python and the web page dropped entries that the commands read](B2-python-drops-entries.md) |
 | B3 | [Python called a run complete, with a coverage that its hits contradicted](B3-uneven-coverage-was-hidden.md) |
@@ -297,6 +287,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | C13 | [a day's budget was granted twice by a node whose midnight came late](C13-late-midnight.md) |
 | C14 | [`status` took a lab's word for a fact](C14-status-believes-a-lab.md) |
 | CO5 | [After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again](CO5-sightings-stay-behind-after-a-full-disk.md) |
+| CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
+| CO11, JN8 | [A withdrawal on a full disk forgets the deposit's scans](CO11-withdrawal-on-a-full-disk-forgets-its-scans.md) |
+| CO13, JN9 | [Withdrawn scans come back if they are rounded and merged with others](CO13-rounded-scans-come-back-among-others.md) |
 | D1 | [a clock that slipped by 2 s removed a node for 18 minutes](D1-clock-slip.md) |
 | D2 | [an idle mesh refused most batches after a hiccup](D2-cut-outlives-its-cause.md) |
 | D3 | [refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
@@ -710,6 +703,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | J32 | [One q-value of 512 or Inf refused a sound table](J32-one-placeholder-q-value-refuses-a-table.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
+| JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
+| JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
+| JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
+| JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt, and nothing named it](K2-settling-drops-a-receipt.md) |
 | K3 | [a lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
@@ -786,11 +783,15 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
 | LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
 | LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
+| LI1, CO15 | [The scans of a large withdrawn deposit come back](LI1-large-withdrawn-deposit-comes-back.md) |
+| LI2 | [Withdrawing a large deposit kills a node with little memory, and again at every start](LI2-withdrawal-kills-a-small-node-for-good.md) |
+| LI11 | [A node that restarts after a large withdrawal answers nobody until it has hashed the whole deposit](LI11-restart-after-a-large-withdrawal-is-slow.md) |
 | M1, R6 | [`results.ssl` named the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | M2 | [Gzip with empty blocks stopped a gateway for others](M2-empty-gzip-blocks-stop-a-gateway.md) |
 | M3 | [A sound blib was refused](M3-sound-blib-is-refused.md) |
 | M4 | [The job `release` failed for every tag](M4-release-job-stops-at-unzip.md) |
 | M5 | [A lab followed a stranger's link in shared memory, and overwrote a file](M5-index-goes-into-a-strangers-folder.md) |
+| M6 | [An unfinished database is saved short by HTTP](M6-unfinished-database-passes-by-http.md) |
 | M7, M9, R18, I11 | [`results.mzid` has wrong modifications, formats and proteins](M7-mzid-is-wrong.md) |
 | M10 | [The guide's `/mnt/index` was read-only under our unit](M10-index-mount-is-read-only-under-the-unit.md) |
 | N5 | [after a restore, two readings of a run share a number](N5-two-readings-share-a-number.md) |
@@ -925,10 +926,15 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
 | SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
+| SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
 | TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
+| TC4 | [A start on a full disk forgets withdrawn scans whose hashes are whole](TC4-start-on-a-full-disk-forgets-hashes.md) |
+| TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
+| TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
+| TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
