@@ -1,5 +1,6 @@
-"""M6. api.md: a deposit is all or nothing. A blib whose writer is still open has 50 of its 150 entries in its -wal file. A plain upload of the main file must not
-be saved with 100. With `control` the writer has closed it, and the upload says so. It must then be saved whole, and a repeat must get its receipt."""
+"""M6. api.md: a deposit is all or nothing. A blib whose writer is still open has 50 of its 150 entries in its -wal file. A plain upload of the main file
+must not be saved with 100. With `control` the writer has closed it, and the upload says so.
+It must then be saved whole, and a repeat must get its receipt."""
 import sys
 
 from checks.harness.scene import staged

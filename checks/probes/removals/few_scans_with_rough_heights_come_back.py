@@ -1,7 +1,7 @@
 """HA1. withdrawal.md: "Any upload that has one of the deposit's scans is refused with 409, whatever file, table or flags it comes with."
 
-A library of 2,000 spectra is withdrawn. Three of them are merged with 2,000 new ones by a tool that scales the heights to 100, and drops their decimals. That file
-must get 409. With `control` the tool keeps the heights."""
+A library of 2,000 spectra is withdrawn. Three of them are merged with 2,000 new ones by a tool that scales the heights to 100, and drops their decimals.
+That file must get 409. With `control` the tool keeps the heights."""
 import random
 import sys
 

@@ -1,7 +1,7 @@
 """HA2. copies.md: a file that "has a scan of withdrawn or retired deposit N" is asked about, and "`--replace=N` withdraws N for good".
 
-A library has a patient's scans. Its curator replaces it with a clean version, and does not withdraw it first. The next version has those scans again, and is sent
-with `--replace=2`. The lab must ask. With `control` the curator had withdrawn the first version."""
+A library has a patient's scans. Its curator replaces it with a clean version, and does not withdraw it first. The next version has those scans again,
+and is sent with `--replace=2`. The lab must ask. With `control` the curator had withdrawn the first version."""
 import sys
 
 from checks.harness.curating import command
