@@ -70,9 +70,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | FI9 | [`identify --fasta` takes DNA for proteins](FI9-identify-takes-dna-for-proteins.md) |
 | FI10 | [The Parquet tables of QPX and OpenMS are read in part, so a decoy or another run's match can be saved](FI10-nested-parquet-tables-are-read-in-part.md) |
 | FI11 | [A run of negative ions is saved as positive](FI11-negative-ions-are-saved-as-positive.md) |
-| HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
 | HA1 | [A few withdrawn scans come back among many others if their heights are rounded to two or three digits](HA1-few-scans-with-rough-heights-come-back.md) |
 | HA2 | [A later version of a library revives the scans that a replacement took out of it](HA2-later-version-revives-what-a-replacement-took-out.md) |
+| HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
 | JN1 | [After restores and several faults, a run can be left with no reading](JN1-run-is-left-with-no-reading.md) |
 | JN2 | [A node that calls a file off by itself may erase a revival that has a receipt](JN2-node-may-erase-a-published-revival.md) |
 | JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
@@ -781,10 +781,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | L30 | [`lab watch` did not say that a deleted file might be saved](L30-watch-denies-a-file-that-is-published.md) |
 | L31 | [A hung disk beside the policy stopped the saving of budgets](L31-hung-policy-disk-gives-the-budget-back.md) |
 | L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
-| LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
-| LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
 | LI1, CO15 | [The scans of a large withdrawn deposit come back](LI1-large-withdrawn-deposit-comes-back.md) |
 | LI2 | [Withdrawing a large deposit kills a node with little memory, and again at every start](LI2-withdrawal-kills-a-small-node-for-good.md) |
+| LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
+| LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
 | LI11 | [A node that restarts after a large withdrawal answers nobody until it has hashed the whole deposit](LI11-restart-after-a-large-withdrawal-is-slow.md) |
 | M1, R6 | [`results.ssl` named the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | M2 | [Gzip with empty blocks stopped a gateway for others](M2-empty-gzip-blocks-stop-a-gateway.md) |
