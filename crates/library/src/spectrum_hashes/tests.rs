@@ -149,7 +149,7 @@ fn what_a_hash_stands_for_never_changes() {
         [17064635402073189641, 9228715177178134770, 8595258966560872849, 17615760575112945514];
     assert_eq!(hashes_of(&spectrum, "").map(|it| it.unwrap().1), hashes);
     let trace = Trace { id: None, scan: Some(7), retention_time_s: Some(61.5) };
-    assert_eq!(time_hash(&spectrum, &trace), Some(1));
+    assert_eq!(time_hash(&spectrum, &trace), Some(9020576940742482064));
 }
 
 #[test]
