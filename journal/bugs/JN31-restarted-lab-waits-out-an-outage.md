@@ -1,10 +1,10 @@
 # JN31: A lab that restarts during an outage of the directory is missing until that ends
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+It is open. A review of the journal, the tests and the documents of 0.5.0 found it.
 
 ## How it shows
 
-**Two ordinary faults.** A lab that restarts just before or during an outage of the directory is missing for the whole outage, as the page of promises says. That is why `chaos --seed 81003` has 86.7% good and fails, in 0.4.0 too.
+A lab that restarts just before or during an outage of the directory is missing for the whole outage, as the page of promises says. That is why `chaos --seed 81003` has 86.7% good and fails, in 0.4.0 too.
 
 ## Cause
 
@@ -16,4 +16,4 @@ Let a ledger that agrees with its tip and the gateway's pin vouch, or give labs 
 
 ## Tests
 
-There is none yet: only `chaos --seed 81003` shows it.
+The probe `lab_restarts_during_an_outage` is expected to fail. It kills the replicas, and then restarts the lab on its own disk. The lab stays `behind`, while the control's lab, which keeps running, is covered.

@@ -1,10 +1,10 @@
 # JN49: `status` calls a replica well although its log's file hangs
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+It is open. A review of the journal, the tests and the documents of 0.5.0 found it.
 
 ## How it shows
 
-**One ordinary fault.** `status` calls a replica well if only its log's file hangs.
+`status` calls a replica well if only its log's file hangs.
 
 ## Cause
 
@@ -16,4 +16,4 @@ Time the real writes.
 
 ## Tests
 
-There is none yet: it was only read, and no probe is written yet.
+The probe `hung_log_passes_for_well` is expected to fail. It holds every sync of a follower but those of its lock file. After 30 s `/healthz` still says 200, and `status` exits with 0. In the control the lock file hangs too, and both report the disk.

@@ -1,10 +1,10 @@
 # JN61: In a dispute, the operator sees only the first number that differs, and can keep the wrong history
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+It is open. A review of the journal, the tests and the documents of 0.5.0 found it.
 
 ## How it shows
 
-**Restores.** In a dispute the operator sees only the first number that differs, and cannot change the choice. If both files had a receipt for it, the wrong side is easily kept, as in seed 12220413, and the other side's receipts lose their numbers. Two histories that never meet are not found at all.
+In a dispute the operator sees only the first number that differs, and cannot change the choice. If both files had a receipt for it, the wrong side is easily kept, as in seed 12220413, and the other side's receipts lose their numbers. Two histories that never meet are not found at all.
 
 ## Cause
 
@@ -16,4 +16,4 @@ Show both histories whole, with their dates and counts.
 
 ## Tests
 
-There is none yet: only a seed of the lab's simulation shows it, on the code of its time.
+The probe `dispute_shows_only_its_first_number` is expected to fail. The lab's history has three files and the directory's has one. Neither `lab deposits`, `status` nor `/healthz` names or counts the lab's later files. In the control each history has one file, and both are named. The probe does not stage two histories that never meet.

@@ -1,6 +1,6 @@
 # K21: A small shift that few ions show passes for an isotope peak
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+It is partly fixed. A review of 0.5.0 found that the rest can be cured too, so [that is still open](#what-is-still-open).
 
 It is what [the fix of R19](R19-ions-show-another-form.md) left. Most of it is mended, and the rest was taken for an inherent limit.
 
@@ -54,3 +54,7 @@ Survey scans would decide more cases, and we do not read them. They cannot decid
 ## What is still open
 
 The doubt is inherent, and saving the plain peptide is a choice. The receipt could list such matches, or leave them out.
+
+### The test of what is open
+
+The probe `doubtful_deamidation_is_saved_with_no_word` is expected to fail. It makes a run of an ion trap whose precursors are good to about 7 ppm, with one hidden deamidation. All 31 labels are saved, and the command gives no warning. In the control the precursors are good to under 1 ppm, and that label is left out.

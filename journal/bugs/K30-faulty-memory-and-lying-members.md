@@ -1,33 +1,20 @@
 # K30: Faulty memory can make an answer wrong
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
-
-They were found by reading. [The promises](../../docs/reference/promises.md) and [the privacy page](../../docs/reference/privacy.md) admit both. They were taken for an inherent limit.
+It is open. It was found by reading, and was taken for an inherent limit until a review of 0.5.0 found that a part of it can be cured. [The promises](../../docs/reference/promises.md) admit it.
+The forging aggregator, which was found with it, has [a page of its own](K39-aggregator-can-forge-hits.md).
 
 ## How it shows
 
-Damaged memory gives wrong scores or missed hits for up to an hour (K30). An aggregator can forge hits and coverage, and search as anybody, and a lab can invent hits (K39).
+If a lab's memory changes, a score can be wrong, or a hit be missed, for up to an hour.
 
-## Suspected cause
-
-Only the scrub checks the peaks in memory, and replies are not signed.
-
-## Tests
-
-There is none, since both lie beyond the faults that the mesh is built to bear, so there is no promise for a test to hold it to.
-
-## What is still open
-
-### How it shows
-
-**Faulty memory.** A score can be wrong, or a hit be missed, for up to an hour.
-
-### Cause
+## Cause
 
 Only the scrub checks the peaks in memory.
 
-### Proposed fix
+## Proposed fix
 
 Check the peaks of each hit that leaves, as its peptide already is. That ends the wrong scores, and not the missed hits.
 
-The forging aggregator has [a page of its own](K39-aggregator-can-forge-hits.md).
+## Tests
+
+The probe `flipped_bit_changes_a_score` is expected to fail. It clears one bit of a peak's weight in the memory of a running lab. The next complete answer has the score 0.799 in place of 1. The control writes the byte back unchanged. A flip in the weakest peak, which we tried first, kept the lab out of complete answers instead, and we did not trace why. The probe does not stage a hit that is missed.

@@ -1,6 +1,6 @@
 # K92: A new leader forgot which keepers were stopped cleanly
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+It is partly fixed. A review of 0.5.0 found that the rest can be cured too, so [that is still open](#what-is-still-open).
 
 An independent tester of the keepers' fixes found it. It is a gap in [the fix of K81](K81-power-cut-waits-for-stopped-gateways.md).
 
@@ -42,7 +42,7 @@ A cut that takes a quarter of a panel of over six keepers now writes four panels
 
 ### How it shows
 
-**Plain use.** After an orderly shutdown, nine of thirteen keepers cannot open the mesh, though they can after SIGKILL. Many stops in a leader's first 7 s do the same, which is not listed.
+After an orderly shutdown, nine of thirteen keepers cannot open the mesh, though they can after SIGKILL. Many stops in a leader's first 7 s do the same.
 
 ### Cause
 
@@ -51,3 +51,7 @@ Stopped keepers leave the panel at once.
 ### Proposed fix
 
 Shrink a panel only after a delay.
+
+### The test of what is open
+
+The probe `most_keepers_return_from_a_shutdown` is expected to fail. Thirteen keepers get SIGTERM half a second apart, and the first nine return. The directory waits for the other four. After SIGKILL, which is the control, it opens. The stops in a leader's first 7 s are not staged.

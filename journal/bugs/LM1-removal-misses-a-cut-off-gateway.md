@@ -1,6 +1,6 @@
 # LM1: A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts
 
-It is open. Found by a review of the inherent limits of 0.5.0, which had it.
+It is open. It stood among the inherent limits of 0.5.0, until a review found that it can be cured.
 
 ## How it shows
 
@@ -17,4 +17,4 @@ A gateway could refuse after a set time without the directory, or a lab could re
 
 ## Tests
 
-There is none yet: it was taken for a limit, and no probe demands a refusal yet.
+The probe `lone_gateway_obeys_a_revoked_token` is expected to fail. A firewall cuts the gateways, the aggregators and the lab off from the directory and the administrator. The revoked token gets a hit in all ten searches from 12 s after the command has ended, and in none without the cut. When the lab was left connected, the gateway heard of the revocation in most runs, but not in all.

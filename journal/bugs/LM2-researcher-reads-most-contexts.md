@@ -1,6 +1,6 @@
 # LM2: A researcher who may search a lab can read most of its contexts
 
-It is open. Found by a review of the inherent limits of 0.5.0, which had it.
+It is open. It stood among the inherent limits of 0.5.0, until a review found that it can be cured.
 
 ## How it shows
 
@@ -16,4 +16,4 @@ A policy like that for sightings could keep contexts and `where` for trusted res
 
 ## Tests
 
-There is none yet: it was taken for a limit, and no probe is written yet.
+The probe `noise_reads_a_labs_contexts` is expected to fail. One batch of 200 spectra of random peaks, at the precursor of the lab's entries, shows all 20 contexts of a guarded lab. A blocked researcher, who is the control, sees none.

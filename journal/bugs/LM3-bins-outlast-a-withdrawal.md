@@ -1,6 +1,6 @@
 # LM3: New gateways still get the precursor bins of a withdrawn deposit
 
-It is open. Found by a review of the inherent limits of 0.5.0, which had it.
+It is open. It stood among the inherent limits of 0.5.0, until a review found that it can be cured.
 
 ## How it shows
 
@@ -16,4 +16,4 @@ Drop the bins that no live deposit has from the list.
 
 ## Tests
 
-There is none yet: it was taken for a limit, and no probe is written yet.
+The probe `new_gateway_gets_withdrawn_bins` is expected to fail. It reads the directory from its beginning with a gateway's key. The lab has one bin before a deposit, and eleven after that is withdrawn. In the control the withdrawn deposit had no precursor of its own.

@@ -1,6 +1,6 @@
 # PG1: The table of sightings is barely readable, also on a laptop
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -17,4 +17,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_a_labs_name_is_not_broken_in_the_table_of_sightings`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. Beside a long title, the lab's name takes three lines. Beside a short one it takes one.

@@ -1,6 +1,6 @@
 # PG10: Sightings lack two hints that other answers give
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -14,4 +14,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_sightings_say_whom_to_ask_at_a_lab_that_declines` and `test_a_filter_that_keeps_nothing_may_be_misspelt`, in `python/tests/test_web_open_bugs.py`, are expected to fail in a real browser. Each first sees the command or the search give that hint.

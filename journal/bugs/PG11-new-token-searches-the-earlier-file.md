@@ -1,6 +1,6 @@
 # PG11: A token that is changed during a restore searches the earlier user's file
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -14,4 +14,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_another_token_searches_nothing_unasked`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. It holds the reading of the file while the token is changed. In the control the restore has ended by then.

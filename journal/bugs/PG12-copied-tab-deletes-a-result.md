@@ -1,6 +1,6 @@
 # PG12: A copy of a tab deletes the first tab's saved result
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -14,4 +14,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_another_tab_leaves_the_saved_result`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. In the control the second tab is no copy of the first.

@@ -1,6 +1,6 @@
 # PG13: Some of the page's messages do not say what to do
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -14,4 +14,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_an_unreadable_file_gets_one_piece_of_advice` and `test_a_peptide_in_small_letters_is_looked_up_or_told_to_be_in_capitals`, in `python/tests/test_web_open_bugs.py`, are expected to fail in a real browser.

@@ -1,6 +1,6 @@
 # PG2: On a phone the answer about sightings ends up above the screen
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -17,4 +17,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_the_answer_about_sightings_begins_on_the_screen`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. At 390 pixels the card's heading ends up above the screen, and at 1280 it is in view. The card of variants is not tested.

@@ -1,6 +1,6 @@
 # PG3: Two of the page's downloads do not name the missing lab
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -14,4 +14,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_a_download_names_the_missing_lab`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. The picture and the table of variants lack the lab's name. The table of hits, which is the control, has it.

@@ -1,6 +1,6 @@
 # PG4: The page says that no lab holds a similar spectrum, although a lab holds that very one
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -15,4 +15,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_the_page_does_not_deny_a_spectrum_that_a_lab_holds`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. The page denies a spectrum that its own sightings find at one lab. The advice about a filter is not tested.

@@ -1,6 +1,6 @@
 # PG5: A mistake, or a failed repeat, still destroys a finished result
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -21,4 +21,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_a_mistake_leaves_the_finished_result`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. It has all three cases, with a refusal of each batch in place of the stopped gateway. The control is a mistake that the form catches.

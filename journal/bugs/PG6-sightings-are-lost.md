@@ -1,6 +1,6 @@
 # PG6: Sightings are lost by a reload, and by an outage in their middle
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -15,4 +15,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_an_answer_outlasts_a_reload` and `test_the_sightings_so_far_outlast_an_outage`, in `python/tests/test_web_open_bugs.py`, are expected to fail in a real browser. The controls are the search's own result, and the same sightings without an outage.

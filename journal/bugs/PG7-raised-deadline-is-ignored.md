@@ -1,6 +1,6 @@
 # PG7: A raised deadline does not reach sightings or *Which labs hold …?*
 
-It is open. Found in 0.5.0 by a trial in a browser.
+It is open. A trial of 0.5.0 in a browser found it.
 
 ## How it shows, and why
 
@@ -14,4 +14,4 @@ It was seen in Chromium, at a width of 1280 or 390 pixels, on a mesh of eight la
 
 ## Tests
 
-There is none yet: it was seen by hand in a browser, and no test is written yet.
+`test_a_raised_deadline_holds_for_the_next_question`, in `python/tests/test_web_open_bugs.py`, is expected to fail in a real browser. It reads the deadline of both requests. In the controls the deadline is raised before the search.

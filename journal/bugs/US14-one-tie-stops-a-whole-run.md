@@ -1,6 +1,6 @@
 # US14: One tie stops a whole run in the archive's recipe, and the message blames the wrong file
 
-It is open. Found in 0.5.0 by a trial as a new user.
+It is open. A trial of 0.5.0, as a new user would make it, found it.
 
 ## How it shows, and why
 
@@ -12,4 +12,4 @@ It is open. Found in 0.5.0 by a trial as a new user.
 
 ## Tests
 
-There is none yet: it was seen by hand, and no probe is written yet.
+The probe `one_tie_stops_a_whole_run` is expected to fail. The table of a watched run has one tie between I and L, and none of the 40 spectra is saved. Without the tie all are. A tie with a peptide that the ions refute does no harm, since that peptide is left out first.

@@ -1,6 +1,6 @@
 # V7: One crash stops a directory of three that has a replica down
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+It is partly fixed. A review of 0.5.0 found that the rest can be cured too, so [that is still open](#what-is-still-open).
 
 It is fixed for a process that crashes. For a machine that crashes it was taken for an inherent limit.
 
@@ -29,7 +29,7 @@ The probe `one_crash_stops_the_directory` failed before the fix. `directory/test
 
 ### How it shows
 
-**Two ordinary faults.** With one replica of three down, a reboot of another stops the directory, although two are then up. After a power cut, one replica that does not return stops all searches. A replica that is stopped by hand before its reboot now waits too, which 0.4.0 did not.
+With one replica of three down, a reboot of another stops the directory, although two are then up. A replica that is stopped by hand before its reboot now waits too, which 0.4.0 did not.
 
 ### Cause
 
@@ -38,3 +38,7 @@ The witness lies in memory (`crates/directory/src/storage/volatile_witness.rs`).
 ### Proposed fix
 
 Let a majority recover by itself in a new era, once the keepers have spoken. That is the restore which the mesh already bears.
+
+### The test of what is open
+
+The probe `one_reboot_stops_the_directory` is expected to fail. It deletes the witness of the follower that it restarts, as a reboot does, and no deposit gets a receipt in 30 s. The control keeps the witness.

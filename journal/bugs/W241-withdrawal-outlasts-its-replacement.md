@@ -1,6 +1,6 @@
 # W241: A run whose replacement is lost in a restore has no reading left
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+It is partly fixed. A review of 0.5.0 found that the rest can be cured too, so [that is still open](#what-is-still-open).
 
 The lab's simulation had excused it. A deposit's withdrawal outlasted the record of the replacement that had caused it: a ledger had lost that line, or a later disk came back after the number had gone to another file.
 If no tip showed the loss, the lab gave the directory the withdrawal, and was covered with neither reading.
@@ -17,7 +17,7 @@ The lab now reports a loss first, and is `damaged` until its curator accepts tha
 
 ### How it shows
 
-**Restores.** A run whose replacement is lost has no reading once the curator accepts the loss, although the first reading had a receipt. Seed 82,003,193 shows two histories that each erase what the other kept.
+A run whose replacement is lost has no reading once the curator accepts the loss, although the first reading had a receipt. Seed 82,003,193 shows two histories that each erase what the other kept.
 
 ### Cause
 
@@ -28,3 +28,7 @@ A replacement erases its predecessor at once.
 Keep a replaced file, unsearched, for a set time.
 
 **Seen in part, once.** After an accepted loss and another replacement, a node on the abandoned disk erased that history's replacement, and had no reading left. The lab was `damaged` and named the file, so no promise is broken.
+
+### The test of what is open
+
+The probe `lost_replacement_leaves_no_reading` is expected to fail. A run is replaced. The directory goes back, and the lab's disk loses the replacement's file and its line in the ledger. Once the curator has accepted the loss, the run has no hit. In the control the lost deposit is another file, and the run keeps its reading.

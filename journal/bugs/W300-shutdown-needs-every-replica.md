@@ -1,6 +1,6 @@
 # W300: After an orderly shutdown, one replica that does not return stops all searches
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
+It is partly fixed. A review of 0.5.0 found that the rest can be cured too, so [that is still open](#what-is-still-open).
 
 A stress test of 0.4.0 found it. It is fixed, unless the machines have rebooted. `status` then names the command that helps.
 
@@ -20,7 +20,7 @@ A majority whose machines' memory proves their disks recovers by itself ([witnes
 
 ### How it shows
 
-**Two ordinary faults.** With one replica of three down, a reboot of another stops the directory, although two are then up. After a power cut, one replica that does not return stops all searches. A replica that is stopped by hand before its reboot now waits too, which 0.4.0 did not.
+After a power cut, one replica that does not return stops all searches.
 
 ### Cause
 
@@ -29,3 +29,7 @@ The witness lies in memory (`crates/directory/src/storage/volatile_witness.rs`).
 ### Proposed fix
 
 Let a majority recover by itself in a new era, once the keepers have spoken. That is the restore which the mesh already bears.
+
+### The test of what is open
+
+The probe `two_replicas_return_from_a_power_cut` is expected to fail. It kills all nodes, deletes the witnesses, and starts all but one replica. Nothing is searched in 30 s. In the control the third replica returns too.
