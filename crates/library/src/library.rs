@@ -335,6 +335,11 @@ impl Library {
         self.log.digests()
     }
 
+    /// It mostly reads no more of the file. One that fails is [verified](Self::verify).
+    pub fn manifest(&self, digest: &Digest) -> Result<Manifest, Error> {
+        self.log.manifest_of(digest).map_or_else(|| self.verify(digest), Ok)
+    }
+
     /// That of the file in the log, if its manifest can be read. It waits for the disk.
     pub fn reading_of(&self, digest: &Digest) -> Option<Provenance> {
         self.log.reading_of(digest)

@@ -16,15 +16,6 @@ impl Library {
         &self.unidentified
     }
 
-    /// Whether a deposit's file has any, if its manifest can be read.
-    pub fn has_unidentified(&self, digest: &Digest) -> bool {
-        self.log.manifest_of(digest).is_some_and(|manifest| manifest.unidentified > 0)
-    }
-
-    pub fn has_identified(&self, digest: &Digest) -> bool {
-        self.log.manifest_of(digest).is_some_and(|it| it.spectra > it.unidentified)
-    }
-
     /// Drops what is of no more use, or merges if it may, or adds one deposit. It says whether there
     /// may be more to do. `on_failed_file` hears of a deposit whose file in the log could not be read.
     pub fn tend_unidentified(

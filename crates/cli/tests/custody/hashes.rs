@@ -185,3 +185,20 @@ async fn a_replacement_is_asked_only_about_withdrawn_scans_that_its_target_lacks
     assert!(deposit(&[1, 2, 3], " --replace=3").await.unwrap_err().contains("--revive 1 "));
     deposit(&[1, 2, 3], " --replace=3 --revive 1").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_comparison_notices_that_a_deposits_file_has_gone_although_its_hashes_are_there() {
+    let (lab, folder) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    fs::remove_file(log_file(&lab.data(LAB), &file(1))).unwrap();
+    let lines = String::from_utf8(file(1)).unwrap();
+    let unlabelled =
+        String::from_iter(lines.split_inclusive('\n').filter(|it| !it.starts_with("SEQ=")));
+    fs::write(folder.path().join("a.mgf"), unlabelled).unwrap();
+    let mut command =
+        curator.command("deposit a.mgf --keep-unidentified --replace=1 --retry-for 1");
+    assert!(!command.current_dir(&folder).output().await.unwrap().status.success());
+    let is_lost = async || (curator.to_restore().await == [1]).then_some(()).ok_or(String::new());
+    eventually(is_lost).await;
+}

@@ -46,7 +46,8 @@ async fn copies_among(
     let (known, from_log) = (api.shared_scans.clone(), hashes_reader(driver.clone()));
     let looking = driver.storage().blocking(move |disk| {
         let found = known.lock().find(&files, others, disk, from_log)?;
-        let with_reading = |(file, found)| Some((file, disk.library.reading_of(&file)?, found));
+        let readings = disk.readings(&files)?;
+        let with_reading = |(file, found)| Some((file, *readings.get(&file)?, found));
         Ok::<_, library::Error>(Vec::from_iter(found.into_iter().filter_map(with_reading)))
     });
     let (mut revived, mut doubled) = (Copies::new(), Copies::new());
@@ -83,13 +84,9 @@ fn refuse_revival(copies: Copies, revive: &[u32]) -> Result<(), DepositError> {
 /// not name. Its sender got no receipt, and may have given it up.
 async fn refuse_replacement(api: &CuratorApi, replace: &[u32]) -> Result<(), DepositError> {
     let files = api.driver.query(|machine| Vec::from_iter(machine.set_aside().copied()));
-    let reading = api.driver.storage().blocking(move |disk| {
-        let with_reading = |digest| Some((digest, disk.library.reading_of(&digest)?));
-        Ok::<_, library::Error>(Vec::from_iter(files.into_iter().filter_map(with_reading)))
-    });
-    let files = reading.await?;
+    let files = api.driver.storage().blocking(move |disk| disk.readings(&files)).await?;
     let (replacements, numbers): (BTreeSet<_>, BTreeSet<_>) = api.driver.query(|machine| {
-        let unasked = |&(file, provenance)| {
+        let unasked = |(&file, &provenance)| {
             let old = machine.replaced_by_upload(file, provenance)?;
             let is_gone = machine.is_withdrawn(&old.digest) || machine.is_withdrawn(&file);
             (!is_gone && !replace.contains(&old.number)).then_some((file, old.number))

@@ -26,7 +26,7 @@ impl SharedScans {
         disk: &Storage,
         from_log: impl Fn(&Digest) -> Result<SpectrumHashes, library::Error> + Sync,
     ) -> Result<Vec<(Digest, Comparison)>, library::Error> {
-        others.held.extend(files.iter().filter_map(|it| disk.reading_key(it)));
+        others.held.extend(disk.readings(files)?.into_iter().map(|(it, own)| (it, own.entries)));
         others.withdrawn.retain(|it| disk.withdrawn_hashes.has(it));
         let all = BTreeSet::from_iter(others.files());
         self.compared.retain(|it| all.contains(it));

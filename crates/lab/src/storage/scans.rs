@@ -2,12 +2,13 @@
 //!
 //! **A withdrawn deposit's file stays until its hashes are saved,** so a node always has one of the two.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use library::spectrum_hashes::has_scans_beyond;
 use library::{Digest, Error, HashSorter, Likeness, ReadingKey, SpectrumHashes};
+use spectra::Provenance;
 
 use super::Storage;
 use super::ready_hashes::LEAST_SPECTRA;
@@ -22,7 +23,9 @@ impl Storage {
         from_log: impl Fn(&Digest) -> Result<SpectrumHashes, Error> + Sync,
         own: &SpectrumHashes,
     ) -> Result<Comparison, Error> {
-        held.extend(unnumbered.iter().filter_map(|it| self.reading_key(it)));
+        held.extend(
+            self.readings(&unnumbered)?.into_iter().map(|(it, reading)| (it, reading.entries)),
+        );
         let mut held = self.held_index.compare(&held, from_log, own)?;
         // A live deposit's name is in the lab's list.
         held.retain(|_, likeness| *likeness != Likeness::Name);
@@ -54,6 +57,19 @@ impl Storage {
             }
         }
         Ok(beyond)
+    }
+
+    /// Blocks. It leaves out only the `files` that the log no longer holds, so that none escapes a
+    /// question by being unreadable for a moment.
+    pub fn readings<'a>(
+        &self,
+        files: impl IntoIterator<Item = &'a Digest>,
+    ) -> Result<BTreeMap<Digest, Provenance>, Error> {
+        let read = |digest: &Digest| match self.library.manifest(digest) {
+            Err(_) if !self.library.holds(digest) => None,
+            manifest => Some(manifest.map(|it| (*digest, it.provenance))),
+        };
+        files.into_iter().filter_map(read).collect()
     }
 
     /// Blocks.
