@@ -49,7 +49,21 @@ It counts only for removed deposits, since a targeted method may repeat its scan
 
 ## What it costs
 
-It is not measured yet.
+We timed both builds by turns, three times each, without link-time optimisation. They had four cores of a busy machine, whose disk others shared. The lab had one node, and took these in order.
+A small file has 10 spectra. A large one has 300,000 of 45 peaks, in 255 MB.
+
+| Seconds | 0.5.0 | Now |
+|---|---|---|
+| 300 small files by plain HTTP, one after another | 3.5, 3.3, 4.4 | 3.4, 4.3, 4.3 |
+| 300 more by one `deposit` | 2.5, 2.7, 3.3 | 2.9, 2.7, 2.4 |
+| A large file by plain HTTP | 2.2, 1.9, 2.7 | **2.6, 3.3, 3.1** |
+| Another by `deposit`, for which 0.5.0 first hashes the one before | 3.8, 3.6, 4.3 | 2.6, 3.1, 2.9 |
+| Withdrawing that | 1.1, 1.0, 1.0 | 0.1, 0.1, 0.1 |
+
+Small files show no difference beyond the noise, and neither build reached 150 a second there. A large plain upload takes about 0.7 s longer, since it is now hashed.
+The node's peak of memory rose from 291 to 305 MB. The tables take 31 bytes a spectrum in place of 21, and a deposit's own file 29 in place of 19. A live deposit now has that file too.
+
+Each further node of a lab reads a new deposit once more, in the background, to hash it. We did not time that, nor a lab of 50 million spectra.
 
 ## Wrong guesses
 

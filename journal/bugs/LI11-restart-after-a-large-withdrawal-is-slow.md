@@ -10,7 +10,7 @@ A start waits for the erasure, and that first read the whole file for its hashes
 
 ## Fix
 
-The hashes are ready from the time the deposit is saved. If they are not, the erasure waits 2 s for them, and is tried again while the node answers.
+The hashes are ready from the time the deposit is saved, and the same lab is covered after 0.9 s. If they are not, the erasure waits 2 s for them, and is tried again while the node answers.
 
 ## What it cost
 
