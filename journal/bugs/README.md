@@ -932,6 +932,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
 | TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
 | TC4 | [A start on a full disk forgets withdrawn scans whose hashes are whole](TC4-start-on-a-full-disk-forgets-hashes.md) |
+| TC8 | [With one damaged copy, `--replace` without a table erases a run's labels on every node](TC8-damaged-file-lets-a-replacement-drop-labels.md) |
 | TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
