@@ -78,12 +78,12 @@ function forget() {
 async function open(file, signal, notes = []) {
   const spectra = [];
   const problems = [];
-  let digest, warnings;
+  let digest, warnings, misfits;
   // Whoever chooses a file beside a finished result wants a new search.
   if (run?.isFinished) forgetSavedRun();
   forget();
   try {
-    ({ digest, warnings } = await readFile(file, (entries) => {
+    ({ digest, warnings, misfits } = await readFile(file, (entries) => {
       for (const { spectrum, problem } of entries) {
         if (spectrum) spectra.push(spectrum);
         else problems.push(problem);
@@ -109,7 +109,7 @@ async function open(file, signal, notes = []) {
   say("notice", spectra.length > 0 ? notes.join("\n") : "");
   byId("notice").classList.toggle("warning", problems.length + warnings.length > 0);
   if (spectra.length === 0) throw new Error([`${file.name} has no MS2 spectrum that can be searched.`, ...notes].join("\n"));
-  await start({ name: file.name, file, digest, spectra, leftOut: problems.length }, signal);
+  await start({ name: file.name, file, digest, spectra, leftOut: problems.length, misfits }, signal);
 }
 
 function chosenOptions() {

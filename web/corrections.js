@@ -3,12 +3,12 @@
 import { decide } from "./engine.js";
 import { filterMarks } from "./gateway.js";
 
-/** @import { Answer, Marks, Options } from "./types.js" */
+/** @import { Answer, Coverage, Marks, Options } from "./types.js" */
 
 /**
  * Holds each answer's `marks`, which the labs gave before it, against those that they give now.
  * @param {Answer[]} answers
- * @param {{options: Options, token: string, signal: AbortSignal}} how
+ * @param {{options: Pick<Options, "where" | "deadline_ms">, token: string, signal: AbortSignal}} how
  * @returns {Promise<{marks: Marks, corrected: Set<Answer>, isInDoubt: boolean}>}
  */
 export async function checkFilter(answers, { options, token, signal }) {
@@ -26,4 +26,15 @@ export async function checkFilter(answers, { options, token, signal }) {
     }
   }
   return outcome;
+}
+
+/**
+ * For a run that cannot search again: whether the filter kept other deposits for some of its batches than for others.
+ * @param {{options: Pick<Options, "where" | "deadline_ms">, token: string, signal: AbortSignal}} how
+ * @param {() => Promise<Coverage[]>} run It gives the coverage of each batch.
+ */
+export async function isCorrectedDuring(how, run) {
+  const marks = await filterMarks(how.token, how.options, how.signal);
+  const answers = (await run()).map((coverage) => /** @type {Answer} */ ({ marks, coverage }));
+  return (await checkFilter(answers, how)).corrected.size > 0;
 }

@@ -11,7 +11,7 @@ import { unpacker, withEngine } from "./engine.js";
  * @param {File} file
  * @param {(entries: Entry[]) => void} onEntries
  * @param {AbortSignal} [signal]
- * @returns {Promise<{digest: string, warnings: string[]}>} The digest is of all entries.
+ * @returns {Promise<{digest: string, warnings: string[], misfits: object}>} The digest is of all entries.
  */
 export function readFile(file, onEntries, signal) {
   /** @type {(some: {spectrum?: Outline, problem?: string}[], body: ArrayBuffer) => void} */

@@ -1,5 +1,6 @@
 // Looking up all the peptides of some proteins, and the table of `spectramesh lookup --fasta`.
 
+import { isCorrectedDuring } from "./corrections.js";
 import { countsCell, countsOf } from "./context.js";
 import { cellOf, inert } from "./download.js";
 import { withEngine } from "./engine.js";
@@ -38,7 +39,7 @@ export async function lookUpProteins(request, { token, deadline_ms, where, signa
     if (found.coverage.unanswered === sequences.length) throw new Error(`No lab answered. ${whyUnanswered(answer)}`);
   };
   // The engine splits what is too large, and asks again a lab that has too many forms for one reply.
-  await withEngine({}, signal, async (ask) => {
+  const lookUp = () => withEngine({}, signal, async (ask) => {
     let step = await ask({ look_up: { sequences, deadline_ms: Math.max(deadline_ms, LEAST_DEADLINE_MS), where, context: true } });
     for (; step.request; JSON.parse(step.answers).forEach(take)) {
       onProgress(found.labs.size, sequences.length);
@@ -48,7 +49,10 @@ export async function lookUpProteins(request, { token, deadline_ms, where, signa
       });
       step = await ask({ found: reply });
     }
+    return found.batches;
   });
+  const isCorrected = await isCorrectedDuring({ options: { where, deadline_ms }, token, signal }, lookUp);
+  found.coverage.isUneven ||= isCorrected;
   return found;
 }
 

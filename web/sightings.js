@@ -2,8 +2,10 @@
 
 import { describeCoverage, fillCard } from "./card.js";
 import { contextOf, filterNote, inWords } from "./context.js";
+import { isCorrectedDuring } from "./corrections.js";
 import { counted, grouped, html } from "./dom.js";
 import { saveTable } from "./download.js";
+import { decide } from "./engine.js";
 import { labWith, tableOf } from "./lookup.js";
 import { RunCoverage, whyUnanswered } from "./run-coverage.js";
 import { batchesOf, searchBatches } from "./searching.js";
@@ -32,14 +34,20 @@ export function showSightings(card, subject, source, { options: ofSearch, token 
     const batches = [];
     const coverage = new RunCoverage();
     progress.replaceChildren("Asking every lab…");
-    await searchBatches(batchesOf(source.spectra), { options, token, signal, is_for_sightings: true }, (answer) => {
-      batches.push({ first: coverage.spectra, answer });
-      coverage.add(answer, answer.results.length);
-      progress.replaceChildren(`Asking every lab: ${grouped(coverage.spectra)} of ${grouped(source.spectra.length)} spectra…`);
+    const isCorrected = await isCorrectedDuring({ options, token, signal }, async () => {
+      await searchBatches(batchesOf(source.spectra), { options, token, signal, is_for_sightings: true }, (answer) => {
+        batches.push({ first: coverage.spectra, answer });
+        coverage.add(answer, answer.results.length);
+        progress.replaceChildren(`Asking every lab: ${grouped(coverage.spectra)} of ${grouped(source.spectra.length)} spectra…`);
+      });
+      return batches.map(({ answer }) => answer.coverage);
     });
+    coverage.isUneven ||= isCorrected;
     if (coverage.unanswered === coverage.spectra) throw new Error(`No lab answered. ${whyUnanswered(batches[0].answer)}`);
     const terms = `A match has a score of at least ${min_score} and 6 matched peaks, at an isotope error from -2 to 2. ${filterNote(where)}`;
-    return [...describe(source, batches, coverage), html("p", { class: "footnote" }, terms)];
+    /** @type {string[]} */
+    const misfits = source.misfits ? decide({ misfits: { file: source.name, counts: source.misfits, fragment_da, fragment_ppm } }) : [];
+    return [...misfits.map((words) => html("p", { class: "warning" }, words)), ...describe(source, batches, coverage), html("p", { class: "footnote" }, terms)];
   });
 }
 

@@ -45,7 +45,7 @@
  *
  * @typedef {{accession: string, description: string, length: number, peptides: Peptide[]}} Protein
  *
- * @typedef {{name: string, file?: File, digest: string, spectra: Spectrum[], leftOut: number}} Source
+ * @typedef {{name: string, file?: File, digest: string, spectra: Spectrum[], leftOut: number, misfits?: object}} Source
  */
 
 export {};

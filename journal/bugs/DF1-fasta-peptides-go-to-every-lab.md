@@ -1,6 +1,6 @@
 # DF1: `identify --fasta` sends the file's peptides to every lab
 
-It is open. Found by a reading of the defaults of 0.5.0.
+Found by a reading of the defaults of 0.5.0.
 
 ## How it shows
 
@@ -10,10 +10,14 @@ It is open. Found by a reading of the defaults of 0.5.0.
 
 The command looks the file's peptides up, to learn which of them labs hold.
 
-## Proposed fix
+## Fix
 
-Send them only if the user asks for that, and say so in the guide.
+The look-up takes `--look-up-proteins`, or `look_up_proteins=True`. Without it a protein that no hit is of is `not_searchable`, and its reason names the flag.
 
 ## Tests
 
-There is none yet: it was only read, and no probe is written yet.
+- `test_the_labs_get_no_peptide_of_the_fasta_file_unless_that_is_asked_for` in `python/tests/test_study.py`
+
+## Cost
+
+A script that wants `not_detected` for such proteins must add the flag.

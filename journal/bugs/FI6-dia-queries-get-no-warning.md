@@ -1,6 +1,6 @@
 # FI6: Queries from a DIA run get no warning if the file has no widths of windows
 
-It is open. Found in 0.5.0 by a reading of public bug reports.
+Found in 0.5.0 by a reading of public bug reports.
 
 ## How it shows, and why
 
@@ -13,6 +13,14 @@ DIA-Umpire's own SWATH example is an mzXML without `windowWideness`. `deposit --
 
 Paths are below `crates/formats/src/`, unless they begin with `crates/`.
 
+## Fix
+
+`Records::query` asks `PrecursorCycle` for every spectrum without a window, so queries and deposits share the rule.
+
 ## Tests
 
-[`dia_queries_get_no_warning`](../../checks/probes/readers/dia_queries_get_no_warning.py) is expected to fail.
+- [`dia_queries_get_no_warning`](../../checks/probes/readers/dia_queries_get_no_warning.py)
+
+## Cost
+
+None.

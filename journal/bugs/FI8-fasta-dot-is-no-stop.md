@@ -1,6 +1,6 @@
 # FI8: A dot in a FASTA file is dropped, though it is a stop codon
 
-It is open. Found in 0.5.0 by a reading of public bug reports.
+Found in 0.5.0 by a reading of public bug reports.
 
 ## How it shows, and why
 
@@ -12,6 +12,15 @@ gffread writes stops as `.` by default (gpertea/gffread, issue 102). Peptides th
 
 Paths are below `crates/formats/src/`, unless they begin with `crates/`.
 
+## Fix
+
+`read_fasta`, which every client uses, reads a dot as a stop.
+
 ## Tests
 
-[`fasta_dot_is_no_stop`](../../checks/probes/readers/fasta_dot_is_no_stop.py) is expected to fail.
+- [`fasta_dot_is_no_stop`](../../checks/probes/readers/fasta_dot_is_no_stop.py)
+- `a_dot_is_a_stop` in `crates/identify/src/fasta.rs`
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # FI9: `identify --fasta` takes DNA for proteins
 
-It is open. Found in 0.5.0 by a reading of public bug reports.
+Found in 0.5.0 by a reading of public bug reports.
 
 ## How it shows, and why
 
@@ -13,6 +13,15 @@ Given a virus's genome or its coding sequences, it exits with 0. A sample that h
 
 Paths are below `crates/formats/src/`, unless they begin with `crates/`.
 
+## Fix
+
+`Excerpt::read` and the background share `read_proteins`, which refuses a file that is DNA or RNA as a whole.
+
 ## Tests
 
-[`identify_takes_dna_for_proteins`](../../checks/probes/readers/identify_takes_dna_for_proteins.py) is expected to fail.
+- [`identify_takes_dna_for_proteins`](../../checks/probes/readers/identify_takes_dna_for_proteins.py)
+- `a_genome_is_no_file_of_proteins` in `crates/identify/tests/presence.rs`
+
+## Cost
+
+None. The refusal comes after the search, whose batches are kept for the next try.

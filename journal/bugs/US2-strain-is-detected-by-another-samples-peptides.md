@@ -1,6 +1,6 @@
 # US2: A sample is `detected` for the wrong strain, on another sample's peptides
 
-It is open. Found in 0.5.0 by a trial as a new user.
+Found in 0.5.0 by a trial as a new user.
 
 ## How it shows, and why
 
@@ -10,6 +10,17 @@ It is open. Found in 0.5.0 by a trial as a new user.
 - **Breaks.** studies.md: `detected` means "Report it", and `two_peptides` "It has two unique peptides". Strain B has all three, and has rows of its own in the same table.
 - **Cause.** The groups are made for the whole study. `Presence::judge` in `crates/identify/src/presence.rs` counts a peptide as unique if one *leader* has it, and never asks whether this file has a peptide that parts the leader from its subsets.
 
+## Fix
+
+Each file's groups are inferred from its own confident peptides, and any protein that has all of a group's unique peptides is a member. The rule of two peptides looks only at the file's own decoys. [The decision](../a-samples-own-evidence.md) has the options and the measurements.
+
 ## Tests
 
-[`strain_is_detected_by_another_samples_peptides`](../../checks/probes/identification/strain_is_detected_by_another_samples_peptides.py) is expected to fail.
+- [`strain_is_detected_by_another_samples_peptides`](../../checks/probes/identification/strain_is_detected_by_another_samples_peptides.py)
+- `another_sample_changes_no_verdict` in `crates/identify/tests/presence.rs`
+- `a_strain_is_named_only_by_a_peptide_of_that_sample` in `crates/identify/tests/presence.rs`
+- `a_peptide_that_another_group_explains_tells_no_strains_apart` in `crates/identify/tests/presence.rs`
+
+## Cost
+
+A file whose own group is not one of the study's has one more row, which the other files lack.

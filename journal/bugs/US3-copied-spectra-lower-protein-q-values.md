@@ -1,6 +1,6 @@
 # US3: Copied spectra lower the protein q-values, and turn candidates into `detected`
 
-It is open. Found in 0.5.0 by a trial as a new user.
+Found in 0.5.0 by a trial as a new user.
 
 ## How it shows, and why
 
@@ -10,6 +10,16 @@ It is open. Found in 0.5.0 by a trial as a new user.
 - **Breaks.** identifying.md: "Any other exact copy of a spectrum keeps its row in `psms.tsv`, but counts only once towards the q-values."
 - **Cause.** `refuse_copies` in `crates/client/src/identification/copies.rs` compares only the first 200 spectra. `Presence::judge` names each claim by its file, so `Copies` never knows one for a copy.
 
+## Fix
+
+A claim knows its spectra by their peptides and margins, as the q-values of spectra do. Of the claims that share one, only the best is counted, and so it is with the peptides that stand for near-isomers. The column `spectra` leaves copies out.
+
 ## Tests
 
-[`copied_spectra_lower_protein_q_values`](../../checks/probes/identification/copied_spectra_lower_protein_q_values.py) is expected to fail.
+- [`copied_spectra_lower_protein_q_values`](../../checks/probes/identification/copied_spectra_lower_protein_q_values.py)
+- `a_copy_changes_not_even_a_q_value` in `crates/identify/tests/presence.rs`
+- `a_part_of_a_run_adds_no_claim_to_the_count` in `crates/identify/tests/presence.rs`
+
+## Cost
+
+None. The copy keeps its rows.

@@ -1,6 +1,6 @@
 # US4, CL4: `--merge --background` leaves the host's peptide a confident variant
 
-It is open. Found in 0.5.0 by a trial as a new user (US4), and by the tester of the clients (CL4).
+Found in 0.5.0 by a trial as a new user (US4), and by the tester of the clients (CL4).
 
 ## US4, from a trial as a new user
 
@@ -17,9 +17,17 @@ It is open. Found in 0.5.0 by a trial as a new user (US4), and by the tester of 
 - **It takes** plain use: runs with `--variants --fasta`, and a merge that is given a `--background` (or a `--fasta`) which some run lacked. The guide itself advises giving the background "to one run and to the merge".
 - **What happens.** `variants.tsv` calls 20 of 20 host peptides confident variants of the pathogen, where the joint run has 0. The merge exits with 0 and no warning, `summary.json` names the background, and the command says that it was applied.
 - **Cause.** `Identification::add_variants` in `crates/client/src/identification/merging.rs` copies each run's variants as they were judged. It looks only at whether every run had `--variants`, and not at `Reference::hashes`.
-- **A sound fix.** Keep variants only if every run's hashes equal those of the merge's proteins. Otherwise leave them out with a note, as for a run without `--variants`, or refuse.
 - **Probe.** `merge_keeps_variants_of_another_background.py`
+
+## Fix
+
+The proteins choose which shifts are searched, so a merge cannot judge a variant again. It keeps the variants only if every run had the merge's FASTA file and background. Otherwise it leaves them out, and names the runs.
 
 ## Tests
 
-[`merge_ignores_the_background_for_variants`](../../checks/probes/identification/merge_ignores_the_background_for_variants.py) and [`merge_keeps_variants_of_another_background`](../../checks/probes/identification/merge_keeps_variants_of_another_background.py) are expected to fail.
+- [`merge_ignores_the_background_for_variants`](../../checks/probes/identification/merge_ignores_the_background_for_variants.py)
+- [`merge_keeps_variants_of_another_background`](../../checks/probes/identification/merge_keeps_variants_of_another_background.py)
+
+## Cost
+
+Such runs must be searched again for their variants.

@@ -1,6 +1,6 @@
 # US5: A variant of a peptide that the host has too is given to the pathogen alone
 
-It is open. Found in 0.5.0 by a trial as a new user.
+Found in 0.5.0 by a trial as a new user.
 
 ## How it shows, and why
 
@@ -12,6 +12,14 @@ It is open. Found in 0.5.0 by a trial as a new user.
 - **Breaks.** identifying.md: a peptide that the background has "counts for no group". variants.md: "The library's peptide must be a tryptic peptide of the FASTA file."
 - **Cause.** The table in `crates/client/src/variants.rs` has only `accessions_of` the FASTA file.
 
+## Fix
+
+`Candidate::note_background` names the host's protein in the new column `background`, and such a row is not confident. The command, a merge and Python all call it. The page takes no background.
+
 ## Tests
 
-[`variant_of_a_shared_peptide_is_the_pathogens`](../../checks/probes/identification/variant_of_a_shared_peptide_is_the_pathogens.py) is expected to fail.
+- [`variant_of_a_shared_peptide_is_the_pathogens`](../../checks/probes/identification/variant_of_a_shared_peptide_is_the_pathogens.py)
+
+## Cost
+
+A pathogen's true variant of a peptide that the host has too is no longer confident.

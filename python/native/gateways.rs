@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use client::{Credentials, EarlierSearch};
+use client::{Credentials, EarlierSearch, FilterWatch};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -42,6 +42,22 @@ impl Gateways {
         let asking = client.lookup_in_batches(&sequences, &options, |it| answers.push(it));
         wait_for(py, asking)?.map_err(raised)?;
         Ok(to_json(answers))
+    }
+
+    /// Call it before a run with the options of `request` and no `watch`, and after it with the one
+    /// that it gave. It then also gives a warning, if a corrected context has made the run uneven.
+    #[pyo3(signature = (request, watch=None))]
+    fn watch_filter(
+        &self,
+        py: Python,
+        request: &str,
+        watch: Option<&str>,
+    ) -> PyResult<(String, Option<String>)> {
+        let (client, request) = (self.client()?, from_json(request)?);
+        let mut watch: FilterWatch = watch.map(from_json).transpose()?.unwrap_or_default();
+        let corrected =
+            wait_for(py, client.corrected_labs(&request, &mut watch))?.map_err(raised)?;
+        Ok((serde_json::json!(watch).to_string(), client::correction_warning(&corrected)))
     }
 
     /// The `request`, with only those counts of its `after` that still hold, and a warning if it has lost any.

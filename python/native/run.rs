@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use api::{MAX_BATCH_SPECTRA, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest};
 use client::identification::Scan;
-use client::{Batch, RunPlan};
-use formats::{Acquisition, Format};
+use client::{Batch, Misfits, RunPlan};
+use formats::Acquisition;
 use futures::{StreamExt, TryStreamExt};
 use pyo3::prelude::*;
+use spectra::Spectrum;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinHandle};
 
@@ -41,6 +42,10 @@ struct Input {
     /// Only for an identification. A spectrum's scan is sent before its batch.
     scans: Option<std::sync::mpsc::Sender<Scan>>,
     filling: Batch,
+    /// The options, except for an identification, which has its own warnings.
+    request: Option<SearchRequest>,
+    /// Among the spectra that were pushed.
+    misfits: Misfits,
 }
 
 #[pymethods]
@@ -60,6 +65,7 @@ impl Run {
             None => (request.options(), Batch::default()),
         };
         let (options, client) = (options.map_err(rejected)?, gateways.client()?);
+        let (misfits, own) = (Misfits::new(&request), gathered.is_none().then(|| request.clone()));
         let plan = RunPlan { parallel, ..RunPlan::new(request) };
         let (batches, mut given) = mpsc::channel(client::BATCHES_READ_AHEAD);
         let ((answered, answers), (scans, sent_scans)) =
@@ -87,7 +93,13 @@ impl Run {
             while answers.next().await.is_some_and(|answer| answered.send(answer).is_ok()) {}
         });
         Ok(Run {
-            input: Some(Input { batches, scans: gathered.is_some().then_some(scans), filling }),
+            input: Some(Input {
+                batches,
+                scans: gathered.is_some().then_some(scans),
+                filling,
+                request: own,
+                misfits,
+            }),
             gathered,
             reading: None,
             answers,
@@ -98,24 +110,23 @@ impl Run {
     }
 
     /// Takes a spectrum that the package has checked, at this place of a sample. False once the run has failed.
-    fn push(&mut self, py: Python, place: (usize, u32), spectrum: Fields) -> PyResult<bool> {
+    fn push(
+        &mut self,
+        py: Python,
+        place: (usize, u32),
+        file_name: Option<&str>,
+        spectrum: Fields,
+    ) -> PyResult<bool> {
         let ((file, place), (precursor_mz, mz, intensity, charge, id)) = (place, spectrum);
         let Some(input) = &mut self.input else { return Ok(false) };
         if let Some(gathered) = &self.gathered {
             gathered.lock().expect(NO_PANIC).marks[file].add(precursor_mz, &mz, &intensity);
         }
-        let scan = || Scan {
-            file,
-            place,
-            position: place.into(),
-            number: None,
-            format: Format::Mgf,
-            native_id: format!("index={place}"),
-            precursor_mz,
-            acquisition: Acquisition::default(),
-        };
+        let scan = || Scan::of_stray((file, file_name), place, &id, precursor_mz);
         input.scans.iter().for_each(|it| _ = it.send(scan()));
-        match input.add(file, QuerySpectrum { id, precursor_mz, charge, mz, intensity }) {
+        let peaks = Spectrum { precursor_mz, charge: None, mz, intensity };
+        input.misfits.note(&Acquisition::default(), &peaks);
+        match input.add(file, QuerySpectrum { charge, ..QuerySpectrum::new(id, peaks) }) {
             Some(full) => Ok(wait_for(py, input.batches.send(full))?.is_ok()),
             None => Ok(true),
         }
@@ -156,10 +167,11 @@ impl Run {
     }
 
     fn __next__(&mut self, py: Python) -> PyResult<Option<Vec<u8>>> {
-        if let Some(Input { batches, filling, .. }) = self.input.take()
-            && !filling.spectra.is_empty()
-        {
-            let _ = wait_for(py, batches.send(filling))?;
+        if let Some(Input { batches, filling, request, misfits, .. }) = self.input.take() {
+            self.remarks.1.extend(request.iter().flat_map(|it| misfits.warnings("spectra", it)));
+            if !filling.spectra.is_empty() {
+                let _ = wait_for(py, batches.send(filling))?;
+            }
         }
         if let Some(answer) = wait_for(py, self.answers.recv())? {
             return answer.map(Some).map_err(raised);
@@ -205,10 +217,11 @@ impl Input {
     fn read(mut self, paths: &[PathBuf], skips_invalid: bool) -> PyResult<Remarks> {
         let (mut skipped, mut warnings) = Remarks::default();
         for (file, path) in paths.iter().enumerate() {
-            let mut entries = reader::open(path)?;
+            let (mut entries, mut misfits) = (reader::open(path)?, self.misfits.clone());
             while let Some(entry) = entries.next() {
                 match entry {
                     Ok(entry) => {
+                        misfits.note(&entry.acquisition, &entry.spectrum);
                         self.scans
                             .iter()
                             .for_each(|it| _ = it.send(Scan::of(file, entries.format(), &entry)));
@@ -229,6 +242,9 @@ impl Input {
                 }
             }
             warnings.extend(entries.warnings().iter().map(ToString::to_string));
+            warnings.extend(
+                self.request.iter().flat_map(|it| misfits.warnings(&path.to_string_lossy(), it)),
+            );
         }
         self.end();
         Ok((skipped, warnings))

@@ -53,6 +53,7 @@ impl Study {
         request: &str,
         fdr: f64,
         proteins: Proteins,
+        looks_up_proteins: bool,
         output: Output,
     ) -> PyResult<Study> {
         let (fasta, background) = proteins;
@@ -62,6 +63,7 @@ impl Study {
         let proteins = fasta.as_deref().map(|it| ProteinFiles::open(it, background.as_deref()));
         let proteins = proteins.transpose().map_err(unusable)?;
         (settings.fasta, settings.background) = (fasta, background);
+        settings.looks_up_proteins = looks_up_proteins;
         if let Some((folder, has_parquet)) = &output {
             std::fs::create_dir_all(folder)?;
             Contents {
@@ -118,21 +120,19 @@ impl Study {
         let mut run = py.detach(|| Identification::judge(settings, searched));
         (run.marks, run.summary.skipped) = (marks, skipped);
         let corrected = self.corrected_labs(py, &client)?;
-        let correction = (!corrected.is_empty()).then(|| {
-            format!(
-                "The coverage is uneven: a context was corrected during the run, so --where has \
-                 kept other deposits of {} for some spectra than for others.",
-                corrected.join(", ")
-            )
-        });
+        run.note_filter(&self.filter, &corrected);
+        let correction = client::correction_warning(&corrected);
         if let Some(correction) = &correction {
             run.summary.uneven_coverage = true;
             run.note(correction.clone());
         }
+        if self.output.is_some() {
+            run.note_strays();
+        }
         if let Some(files) = self.proteins.get_mut().expect(NO_PANIC).take() {
             py.detach(|| run.infer_proteins(files)).map_err(unusable)?;
-            wait_for(py, client.find_holdings(&mut run))?.map_err(raised)?;
-            py.detach(|| run.judge_samples());
+            wait_for(py, client.find_holdings(&mut run, &self.filter))?.map_err(raised)?;
+            py.detach(|| run.judge_samples())?;
         }
         let (output, tables) = (&self.output, [Table::Peptides, Table::Proteins, Table::Samples]);
         let results = py.detach(|| results_of(&run, output, &tables))?;
@@ -148,12 +148,8 @@ pub const NO_PANIC: &str = "gathering does not panic";
 impl Study {
     /// The labs at which the filter keeps other deposits than at the last call.
     fn corrected_labs(&mut self, py: Python, client: &client::Gateways) -> PyResult<Vec<String>> {
-        let request = &self.settings.request;
-        if request.filter.as_ref().is_none_or(|fields| fields.is_empty()) {
-            return Ok(Vec::new());
-        }
-        let news = wait_for(py, client.filter_news(request, &self.filter))?.map_err(raised)?;
-        Ok(Vec::from_iter(self.filter.note(news)))
+        wait_for(py, client.corrected_labs(&self.settings.request, &mut self.filter))?
+            .map_err(raised)
     }
 }
 

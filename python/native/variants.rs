@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use api::{QuerySpectrum, SearchRequest, SpectrumResult};
-use identify::{Parents, ShiftTrial};
+use identify::{Parents, ShiftTrial, background_holders, sequence_of};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
@@ -31,6 +31,7 @@ fn threads() -> PyResult<Arc<ThreadPool>> {
 #[pyclass]
 pub struct Shifts {
     parents: Parents,
+    background: Option<String>,
     options: SearchOptions,
     /// Each with its spectrum's file and id.
     trials: Vec<((Option<String>, String), ShiftTrial)>,
@@ -42,15 +43,18 @@ pub struct Shifts {
 impl Shifts {
     /// `request` has the options of the identification.
     #[new]
-    fn new(py: Python, fasta: &str, request: &str) -> PyResult<Self> {
+    fn new(py: Python, fasta: &str, background: Option<String>, request: &str) -> PyResult<Self> {
         let mut request: SearchRequest = from_json(request)?;
         let options = identify::search_options(&mut request).map_err(rejected)?;
         identify::shift_request(&request).map_err(rejected)?;
         let threads = threads()?;
-        let parents = py.detach(|| threads.install(|| Parents::read(fasta.as_bytes())));
+        // A peptide of the background is no variant of another, so it competes as a parent.
+        let both = format!("{fasta}\n{}", background.as_deref().unwrap_or_default());
+        let parents = py.detach(|| threads.install(|| Parents::read(both.as_bytes())));
         let unusable = |error| PyValueError::new_err(format!("cannot use the FASTA file: {error}"));
         Ok(Shifts {
             parents: parents.map_err(unusable)?,
+            background,
             options,
             trials: Vec::new(),
             guesses: Vec::new(),
@@ -102,7 +106,7 @@ impl Shifts {
             .iter()
             .scan(0, |next, it| Some(std::mem::replace(next, *next + it.1.searches)));
         let trials = Vec::from_iter(self.trials.iter().zip(starts));
-        let judge = |(((file, id), trial), start): (&((_, _), ShiftTrial), usize)| {
+        let judge = |((names, trial), start): (&((Option<String>, String), ShiftTrial), usize)| {
             let own = results[start..][..trial.searches].iter().map(|lines| {
                 let hits =
                     lines.lines().map(|it| serde_json::from_str(it).expect("a run wrote it"));
@@ -113,21 +117,30 @@ impl Shifts {
             let place = |(result, at): (&SpectrumResult, usize)| {
                 Some((at, result.hits.iter().position(|hit| *hit == it.hit)?))
             };
-            Some(json!({
+            let hit = own.iter().zip(start..).find_map(place);
+            Some((names.clone(), trial.shifts.clone(), hit, it))
+        };
+        let threads = threads()?;
+        let mut found: Vec<_> =
+            py.detach(|| threads.install(|| trials.into_par_iter().filter_map(judge).collect()));
+        if let Some(background) = &self.background {
+            let sequences = found.iter().filter_map(|it| sequence_of(&it.3.hit.peptide)).collect();
+            let holders = py.detach(|| background_holders(sequences, background.as_bytes()));
+            let unusable =
+                |error| PyValueError::new_err(format!("cannot use the background: {error}"));
+            let holders = holders.map_err(unusable)?;
+            found.iter_mut().for_each(|it| it.3.note_background(&holders));
+        }
+        Ok(to_json(Vec::from_iter(found.into_iter().map(|((file, id), shifts, hit, it)| {
+            json!({
                 "file": file, "id": id, "peptide": it.hit.peptide, "delta_mass": it.delta_mass, "site": it.site,
                 "explanations": it.explanations, "confident": it.is_confident,
                 "first_site": it.sites.0, "last_site": it.sites.1, "shifted_ions": it.shifted_ions,
                 "margin": it.margin, "isotope_error": it.isotope_error, "fasta_peptide": it.unshifted,
-                "held_peptide": it.held_peptide,
-                "shifts_tried": trial.shifts, "hit": own.iter().zip(start..).find_map(place),
-            }))
-        };
-        let threads = threads()?;
-        Ok(py.detach(|| {
-            to_json(
-                threads.install(|| trials.into_par_iter().filter_map(judge).collect::<Vec<_>>()),
-            )
-        }))
+                "held_peptide": it.held_peptide, "background": it.background,
+                "shifts_tried": shifts, "hit": hit,
+            })
+        }))))
     }
 }
 

@@ -51,7 +51,7 @@ def test_every_format_of_the_command_has_the_same_rows(seen, queries, tmp_path):
     assert json.loads(pyarrow.parquet.read_metadata(tmp_path / "seen.parquet").metadata[b"spectramesh"])["coverage"] == answer["coverage"]
 
     shown = seen.run("seen", queries).stdout
-    assert f"lab-0000   1.00        3         2  {MONTH}  {FIRST}: 2 / 0" in shown and shown.count("no covered lab has seen it") == 2
+    assert f"lab-0000   1.00        3         2  {MONTH}  {FIRST}: 2 / 0" in shown and shown.count("no covered lab has seen it") == shown.count("too few peaks") == 1
     assert "mzTab" in seen.run("seen", queries, "-o", tmp_path / "seen.mztab", status=1).stderr
     assert "from 0.5" in seen.run("seen", queries, "--min-score", "0.3", status=1).stderr
     assert "two decimals" in seen.run("seen", queries, "--min-score", "0.705", status=3).stderr
@@ -69,7 +69,8 @@ def test_as_of_takes_over_the_options_of_sightings_and_not_those_of_a_search(see
     seen.run("seen", queries, "--min-score", "1", "--min-matched-peaks", "7", "-o", tmp_path / "seen.json")
     seen.run("search", queries, "-k", "3", "--min-score", "0.1", "-o", tmp_path / "search.json")
     again = seen.run("seen", queries, "--as-of", tmp_path / "seen.json", "--json")
-    assert "warning" not in again.stderr and json.loads(again.stdout)["options"]["min_matched_peaks"] == 7
+    assert again.stderr.count("warning") == again.stderr.count("1 of 3 spectra have fewer than 7 peaks") == 1
+    assert json.loads(again.stdout)["options"]["min_matched_peaks"] == 7
     assert len(json.loads(again.stdout)["results"][0]["sightings"]) == 1
     assert len(seen.json("seen", queries, "--as-of", tmp_path / "search.json")["results"][0]["sightings"]) == 2
     assert seen.json("search", queries, "--as-of", tmp_path / "seen.json")["results"][0]["hits"]

@@ -78,7 +78,8 @@ def study(tmp_path_factory):
 
 
 def identify(mesh, *arguments, status=0):
-    return mesh.run("identify", *arguments, "--deadline-ms", PATIENT, "--require-complete", status=status)
+    look_up = ["--look-up-proteins"] * ("--fasta" in arguments)
+    return mesh.run("identify", *arguments, *look_up, "--deadline-ms", PATIENT, "--require-complete", status=status)
 
 
 def merge(mesh, *arguments, status=0):
@@ -163,8 +164,8 @@ def test_one_look_up_serves_a_whole_merge(study, parts, tmp_path):
     assert "--fasta or --background" in merge(study, parts[0], tmp_path / "bare", "-o", tmp_path, status=1).stderr
     merge(study, parts[0], tmp_path / "bare", *PROTEINS, "-o", tmp_path)
     assert (tmp_path / "samples.tsv").read_text() == Path("joint/samples.tsv").read_text()
-    assert "no merged run has looked up" in merge(study, tmp_path / "bare", *PROTEINS, "-o", tmp_path).stderr
-    assert list(states(tmp_path)) == ["capsid", "faint", "spike"]
+    assert "the labs were not asked" in merge(study, tmp_path / "bare", *PROTEINS, "-o", tmp_path).stderr
+    assert set(table(tmp_path / "samples.tsv").query("reason == 'needs --look-up-proteins'").proteins) == {"absent", "unheld", "conserved"}
 
 
 def test_a_merge_names_a_difference_in_coverage_and_judges_each_file_by_its_own(study, parts, tmp_path):
@@ -232,6 +233,53 @@ def test_a_lab_that_declines_the_look_up_leaves_absence_unproven(study, tmp_path
     (run := tmp_path / "run.mgf").write_text(mgf_entry(measured(HOST["H1"][0], 0)))
     assert "looked up, such as lab-0001 (declined)" in identify(study, run, *PROTEINS, *researcher, "-o", tmp_path, status=3).stderr
     assert list(states(tmp_path).absent) == ["not_searchable"]
+
+
+@pytest.mark.filterwarnings("error")
+def test_the_labs_get_no_peptide_of_the_fasta_file_unless_that_is_asked_for(study, tmp_path):
+    def left():
+        return json.loads(study.run("identify", run, "-o", tmp_path / "dry", "--dry-run", "--json", *researcher).stdout)["left"]["lab-0001"]
+
+    researcher, lab = ["--researcher", "researcher-0001"], ["--lab", "lab-0001"]
+    (run := tmp_path / "run.mgf").write_text(mgf_entry(measured(HOST["H1"][0], 0)))
+    study.run("policy", "allow", "researcher-0001", *lab)
+    study.run("policy", "budget", 100_000, *lab)
+    common = run, "--deadline-ms", PATIENT, "--labs", "lab-0001", *researcher, "-o", tmp_path
+    client, spent = spectramesh.Client(study.url, study.manifest["researchers"][1]["token"]), []
+    for search in [
+        lambda: study.run("identify", *common),
+        lambda: study.run("identify", *common, *PROTEINS),
+        lambda: client.identify(run, labs="lab-0001", deadline_ms=PATIENT),
+        lambda: client.identify(run, labs="lab-0001", deadline_ms=PATIENT, fasta="virus.fasta"),
+        lambda: study.run("identify", *common[:-1], tmp_path / "asked", *PROTEINS, "--look-up-proteins"),
+    ]:
+        before = left()
+        search()
+        spent.append(before - left())
+    assert spent[0] == spent[1] and spent[2] == spent[3] and spent[4] > spent[1] + 20
+    assert set(map(tuple, table(tmp_path / "samples.tsv")[["state", "reason"]].values)) == {("not_searchable", "needs --look-up-proteins")}
+
+
+@pytest.mark.parametrize(
+    ("reason", "entry"),
+    [
+        ("no_confident_match", mgf_entry(measured(VIRUS["unheld"][0], 0))),
+        ("unfit_spectra", re.sub("CHARGE=.*\n", "", mgf_entry(measured(HOST["H1"][0], 0)))),
+    ],
+    ids=["unmatched", "no_charge"],
+)
+def test_a_file_in_which_nothing_can_match_has_no_negative_result(study, tmp_path, reason, entry):
+    (run := tmp_path / "run.mgf").write_text(entry)
+    identify(study, run, FILES[9], *PROTEINS, "-o", tmp_path)
+    rows = table(tmp_path / "samples.tsv").fillna("").query("proteins == 'absent'")
+    assert list(map(tuple, rows[["state", "reason"]].values)) == [("not_searchable", reason), ("not_detected", "")]
+
+
+def test_a_merge_that_is_given_no_background_keeps_that_of_the_runs(study, parts, tmp_path):
+    merge(study, *parts, *PROTEINS[:2], "-o", tmp_path)
+    assert (tmp_path / "samples.tsv").read_text() == Path("joint/samples.tsv").read_text()
+    (other := tmp_path / "other.fasta").write_text(fasta_of({"conserved": VIRUS["conserved"]}))
+    assert "give the --background too" in merge(study, *parts, "--fasta", other, "-o", tmp_path, status=1).stderr
 
 
 def test_the_guides_snakefile_runs(study, tmp_path):
@@ -319,7 +367,7 @@ def assert_is_the_commands(frame, name):
 
 
 def test_the_package_writes_the_commands_folder_and_has_its_tables(client, tmp_path):
-    found = client.identify(FILES, fasta="virus.fasta", background="human.fasta", output=tmp_path, parquet=True, deadline_ms=PATIENT)
+    found = client.identify(FILES, fasta="virus.fasta", background="human.fasta", look_up_proteins=True, output=tmp_path, parquet=True, deadline_ms=PATIENT)
     assert [it for it in os.listdir("joint") if (tmp_path / it).read_bytes() != Path("joint", it).read_bytes() and it != "mergeable.jsonl.gz"] == []
     ours, commands = (gzip.decompress(Path(folder, "mergeable.jsonl.gz").read_bytes()).splitlines() for folder in (tmp_path, "joint"))
     assert ours[1:] == commands[1:] != []
@@ -333,7 +381,7 @@ def test_the_package_writes_the_commands_folder_and_has_its_tables(client, tmp_p
 
 
 def test_the_package_merges_its_own_runs_with_the_commands(client, parts, tmp_path):
-    client.identify(Path(FILES[0]), fasta="virus.fasta", background="human.fasta", output=tmp_path, deadline_ms=PATIENT)
+    client.identify(Path(FILES[0]), fasta="virus.fasta", background="human.fasta", look_up_proteins=True, output=tmp_path, deadline_ms=PATIENT)
     merged = spectramesh.merge([tmp_path, *parts[1:]])
     assert_is_the_commands(merged.samples, "samples")
     assert_is_the_commands(merged.psms, "psms")
@@ -349,12 +397,24 @@ def test_a_table_of_spectra_is_judged_as_its_files_are(client, table_of):
         for name in FILES
         for it in mgf.MGF(name)
     ]
-    found = client.identify(table_of(rows), fasta="virus.fasta", background="human.fasta", deadline_ms=PATIENT)
+    found = client.identify(table_of(rows), fasta="virus.fasta", background="human.fasta", look_up_proteins=True, deadline_ms=PATIENT)
     assert_is_the_commands(found.samples, "samples")
     answer = client.search(table_of([rows[0] | {"charge": None, "id": None}, rows[-1]]), deadline_ms=PATIENT)
     assert [(it.file, it.id, bool(it.hits)) for it in answer] == [(FILES[0], "index=0", True), (FILES[-1], rows[-1]["id"], True)]
     with pytest.raises(spectramesh.SpectrumError, match="lacks precursor_mz"):
         client.search(table_of([{"mz": [1.0], "intensity": [1.0]}]))
+
+
+@pytest.mark.filterwarnings("ignore:.*no id such as")
+def test_a_shuffled_table_keeps_its_order_and_points_into_no_file(client, tmp_path):
+    wanted = [it for protein in HOST.values() for it in protein]
+    rows = [measured(it, 0) | {"file": "ab"[n % 2] + ".mgf", "charge": 2} for n, it in enumerate(wanted)]
+    frame = pandas.DataFrame([rows[0] | {"precursor_mz": -1}, *rows])
+    found = client.identify(frame, skip_invalid=True, output=tmp_path, deadline_ms=PATIENT)
+    assert [(it.id, it.peptide) for it in found] == [(f"index={n}", it) for n, it in enumerate(wanted, 1)]
+    assert list(found.answer.to_pandas().query("rank == 1").peptide) == wanted
+    assert all(it.identified for it in found) and len(table(tmp_path / "results.ssl")) == 0
+    assert "]:index=" not in (tmp_path / "results.mztab").read_text() and any("no id such as" in it for it in found.study.warnings)
 
 
 def test_the_package_searches_several_files_and_spectrum_utils_objects(client):

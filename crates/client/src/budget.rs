@@ -128,7 +128,7 @@ fn count_spectra(path: &Path, most: usize) -> (u64, Option<f64>) {
 
 fn count_lookups(settings: &Settings) -> u64 {
     // A pipe can be read only once.
-    let fasta = settings.fasta.as_deref().filter(|it| it.is_file());
+    let fasta = settings.fasta.as_deref().filter(|it| settings.looks_up_proteins && it.is_file());
     let excerpt = fasta.and_then(|it| Excerpt::read(open_fasta(it, "--fasta").ok()?, []).ok());
     let entries = excerpt.iter().flat_map(|it| it.entries.values());
     BTreeSet::from_iter(entries.flat_map(|it| it.tryptic_peptides())).len() as u64

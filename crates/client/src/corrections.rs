@@ -35,6 +35,11 @@ impl FilterWatch {
         FilterWatch { marks, ..FilterWatch::default() }
     }
 
+    /// The latest of each lab.
+    pub fn marks(&self) -> &Marks {
+        &self.marks
+    }
+
     /// The `as_of` to ask with, for the labs that have more deposits in `latest` than at their last marks.
     pub fn grown(&self, latest: &Marks) -> BTreeMap<String, u32> {
         let counts = self.marks.iter().map(|(lab, then)| (lab.clone(), then.deposits));
@@ -79,8 +84,57 @@ impl FilterWatch {
     }
 }
 
+/// For a run that cannot search the `corrected` labs again.
+pub fn correction_warning(corrected: &[String]) -> Option<String> {
+    (!corrected.is_empty()).then(|| {
+        format!(
+            "The coverage is uneven: a context was corrected during the run, so --where has kept \
+             other deposits of {} for some spectra than for others.",
+            crate::printable(&corrected.join(", "))
+        )
+    })
+}
+
 #[cfg(feature = "native")]
 impl crate::Gateways {
+    /// The labs at which the filter of `options` keeps other deposits than at the last call with this
+    /// `watch`. Without a filter, it asks nobody.
+    pub async fn corrected_labs(
+        &self,
+        options: &api::SearchRequest,
+        watch: &mut FilterWatch,
+    ) -> Result<Vec<String>, crate::Error> {
+        if options.filter.as_ref().is_none_or(|fields| fields.is_empty()) {
+            return Ok(Vec::new());
+        }
+        let api::SearchRequest { filter, labs, exclude_labs, as_of, after, deadline_ms, .. } =
+            options.clone();
+        let choice = api::SearchRequest {
+            filter,
+            labs,
+            exclude_labs,
+            as_of,
+            after,
+            deadline_ms,
+            ..Default::default()
+        };
+        let news = self.filter_news(&choice, watch).await?;
+        Ok(Vec::from_iter(watch.note(news)))
+    }
+
+    /// The outcome of a `run` with these `options`, and the labs at which a correction has changed
+    /// meanwhile what its filter keeps.
+    pub async fn watching_filter<T, Failure: From<crate::Error>>(
+        &self,
+        options: &api::SearchRequest,
+        run: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<(T, Vec<String>), Failure> {
+        let watch = &mut FilterWatch::default();
+        self.corrected_labs(options, watch).await?;
+        let outcome = run.await?;
+        Ok((outcome, self.corrected_labs(options, watch).await?))
+    }
+
     /// It costs one spectrum of each lab's budget, or two if the lab has new deposits. `options` has a filter.
     pub async fn filter_news(
         &self,

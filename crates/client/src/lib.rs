@@ -36,6 +36,7 @@ mod json_calls;
 mod lab;
 #[cfg(feature = "native")]
 pub mod login;
+mod misfits;
 #[cfg(feature = "native")]
 pub mod proteins;
 #[cfg(feature = "native")]
@@ -69,7 +70,7 @@ pub use contexts::{
     FILTER_HINT, FromDeposit, context_of, describe_context, describe_context_of, describe_shares,
     list_shares, shares_cell,
 };
-pub use corrections::{FilterNews, FilterWatch};
+pub use corrections::{FilterNews, FilterWatch, correction_warning};
 #[cfg(feature = "native")]
 pub use credentials::{Credentials, RetryListener};
 #[cfg(feature = "native")]
@@ -83,6 +84,7 @@ pub use health::{Health, ask_health};
 pub use json_calls::{reply_to, request_to};
 #[cfg(feature = "native")]
 pub use lab::{Lab, Upload};
+pub use misfits::Misfits;
 pub use run::{AnsweredBatch, Batch, RunPlan, merge_hits};
 #[cfg(feature = "native")]
 pub use sequences::SequenceRun;

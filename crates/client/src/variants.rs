@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
-use api::{Coverage, MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SpectrumResult};
+use api::{Coverage, MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SpectrumResult, Status};
 use identify::{Candidate, Proteins, ShiftTrial, sequence_of};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -115,12 +115,13 @@ impl VariantSearch {
         out: &mut dyn Write,
     ) -> io::Result<()> {
         let proteins = Proteins::infer(fasta, &self.sequences().map(|it| (it, false)).collect())?;
-        self.write(&[file.into()], &proteins, &mut TsvSheet::new(out))
+        self.write(&[file.into()], self.summary.status, &proteins, &mut TsvSheet::new(out))
     }
 
     pub(crate) fn write(
         &self,
         files: &[PathBuf],
+        status: Status,
         proteins: &Proteins,
         sheet: &mut dyn Sheet,
     ) -> io::Result<()> {
@@ -151,6 +152,8 @@ impl VariantSearch {
                 "held_peptide",
                 Text(&|it| it.candidate.held_peptide.as_deref().unwrap_or_default().to_owned()),
             ),
+            ("background", Text(&|it| it.candidate.background.clone().unwrap_or_default())),
+            ("status", Plain(&|_| status.as_str().to_owned())),
         ];
         fill(sheet, (columns, &[]), self.best_first())
     }

@@ -257,6 +257,8 @@ impl<'a> Records<'a> {
             let (centre, has_charge) =
                 (query.spectrum.precursor_mz, query.spectrum.charge.is_some());
             query.acquisition.is_in_cycle = self.windows.is_repeated(centre, width, has_charge);
+        } else {
+            query.acquisition.is_in_cycle = self.precursors.is_cycling(&query.spectrum);
         }
         self.remarks.dia_spectra += u64::from(query.acquisition.is_dia());
         Ok(query)

@@ -62,9 +62,7 @@ impl Records<'_> {
         if let Some(decoy) = record.as_decoy()? {
             return Ok(decoy);
         }
-        let has_window = record.acquisition.isolation_width.is_some();
         let (index, spectrum) = self.query(record).map(|it| (it.index, it.spectrum))?;
-        self.remarks.dia_spectra += u64::from(!has_window && self.precursors.is_cycling(&spectrum));
         Ok(LibraryItem::Unidentified { index, spectrum })
     }
 

@@ -93,18 +93,12 @@ pub fn background_holders(
 ) -> io::Result<HashMap<String, String>> {
     let finder = AhoCorasick::new(&sequences).map_err(io::Error::other)?;
     let mut holders = vec![None; sequences.len()];
-    let (mut bases, mut letters) = (0, 0);
-    read_fasta(background, |header, residues| {
-        (bases, letters) = (bases + base_count(residues), letters + residues.len());
+    read_proteins(background, |header, residues| {
         for found in finder.find_overlapping_iter(&Vec::from_iter(spectra::residues(residues))) {
             holders[found.pattern().as_usize()]
                 .get_or_insert_with(|| names_of(header).0.to_owned());
         }
     })?;
-    // As a whole, because a large database has a few such entries among its proteins.
-    if is_nucleic(bases, letters) {
-        return Err(io::Error::other("it is DNA or RNA; give the file of its proteins"));
-    }
     Ok(sequences
         .into_iter()
         .zip(holders)
@@ -122,6 +116,23 @@ pub fn digest_for(request: &DigestRequest) -> Result<Digest, Problem> {
         mark_background(&mut found, background.as_bytes()).map_err(refusal("background"))?;
     }
     Ok(found)
+}
+
+/// As [`read_fasta`], but it refuses DNA and RNA. The file is judged as a whole, because a large
+/// database has a few such entries among its proteins.
+pub(crate) fn read_proteins(
+    fasta: impl BufRead,
+    mut take: impl FnMut(&str, &[u8]),
+) -> io::Result<()> {
+    let (mut bases, mut letters) = (0, 0);
+    read_fasta(fasta, |header, residues| {
+        (bases, letters) = (bases + base_count(residues), letters + residues.len());
+        take(header, residues);
+    })?;
+    match is_nucleic(bases, letters) {
+        true => Err(io::Error::other("it is DNA or RNA; give the file of its proteins")),
+        false => Ok(()),
+    }
 }
 
 pub(crate) fn base_count(residues: &[u8]) -> usize {

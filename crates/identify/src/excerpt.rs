@@ -6,8 +6,8 @@ use std::io::{self, BufRead};
 use aho_corasick::AhoCorasick;
 use serde::{Deserialize, Serialize};
 
-use crate::digest::{MAX_PEPTIDES, MAX_PROTEINS, spans_of};
-use crate::fasta::{STOP, read_fasta};
+use crate::digest::{MAX_PEPTIDES, MAX_PROTEINS, read_proteins, spans_of};
+use crate::fasta::STOP;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
@@ -34,7 +34,7 @@ impl Excerpt {
         let finder = AhoCorasick::new(sequences).map_err(io::Error::other)?;
         let (mut entries, mut others) = (BTreeMap::new(), Some(Vec::new()));
         let (mut place, mut peptides) = (0, 0);
-        read_fasta(fasta, |header, residues| {
+        read_proteins(fasta, |header, residues| {
             let entry = || FastaEntry {
                 header: header.to_owned(),
                 residues: String::from_utf8_lossy(residues).into_owned(),

@@ -4,6 +4,7 @@ use std::io::{self, BufRead};
 
 /// How a translation marks a stop codon.
 pub(crate) const STOP: u8 = b'*';
+const LETTERS_QUOTED: usize = 80;
 
 /// Gives each header, and the residues in capitals with their stops.
 pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
@@ -14,7 +15,7 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
         has_residues |= residues.iter().any(|&it| it != STOP);
         take(header, residues);
     };
-    for line in fasta.split(b'\n') {
+    for (line, number) in fasta.split(b'\n').zip(1_u64..) {
         let line = line?;
         for line in line.split(|&byte| byte == b'\r') {
             match line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii() {
@@ -40,12 +41,19 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
                          put a line break before it",
                     ));
                 }
-                letters => residues.extend(
-                    letters
-                        .iter()
-                        .filter(|each| each.is_ascii_alphabetic() || **each == STOP)
-                        .map(u8::to_ascii_uppercase),
-                ),
+                words if is_prose(words) => {
+                    let text = String::from_utf8_lossy(words);
+                    let quoted = String::from_iter(text.chars().take(LETTERS_QUOTED));
+                    return Err(io::Error::other(format!(
+                        "line {number} is neither a header nor residues: {quoted:?}. If a download \
+                         broke off, get the file again. If a header has two lines, join them"
+                    )));
+                }
+                letters => residues.extend(letters.iter().filter_map(|&letter| match letter {
+                    // gffread writes a stop as a dot.
+                    STOP | b'.' => Some(STOP),
+                    _ => letter.is_ascii_alphabetic().then(|| letter.to_ascii_uppercase()),
+                })),
             }
         }
     }
@@ -53,9 +61,58 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
     has_residues.then_some(()).ok_or_else(|| io::Error::other("it has headers, but no residues"))
 }
 
+/// Whether a line is a message or the rest of a header. Residues may be in either case, and have
+/// stops, gaps, numbers, and spaces between blocks of one length, as in GenBank.
+fn is_prose(line: &[u8]) -> bool {
+    if line.iter().all(u8::is_ascii_uppercase) {
+        return false;
+    }
+    let words = line.split(u8::is_ascii_whitespace);
+    let letters =
+        words.map(|it| it.iter().filter(|it| it.is_ascii_alphabetic() || b"*.-".contains(it)));
+    let lengths = Vec::from_iter(letters.map(Iterator::count).filter(|&it| it > 0));
+    let are_blocks = lengths
+        .split_last()
+        .is_none_or(|(last, rest)| rest.iter().all(|&it| it == lengths[0] && it >= *last));
+    line.iter().any(|it| b"=:|<{}[]!\"".contains(it))
+        || !are_blocks && line.iter().any(u8::is_ascii_lowercase)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn residues_of(lines: &str) -> io::Result<String> {
+        let mut all = String::new();
+        read_fasta(format!(">a\n{lines}").as_bytes(), |_, it| all += str::from_utf8(it).unwrap())?;
+        Ok(all)
+    }
+
+    #[test]
+    fn a_dot_is_a_stop() {
+        assert_eq!(residues_of("PEPK.AAK*GG.").unwrap(), "PEPK*AAK*GG*");
+    }
+
+    #[test]
+    fn words_among_the_residues_are_refused_and_blocks_are_not() {
+        for words in [
+            "Error encountered when streaming data. Please try again later.",
+            "OS=Homo sapiens OX=9606",
+            "Resource temporarily unavailable",
+            "[Homo sapiens]",
+            r#"{"error":"timeout"}"#,
+        ] {
+            let refusal = residues_of(&format!("PEPK\n\n{words}\n")).unwrap_err().to_string();
+            assert!(refusal.starts_with("line 4 is neither"), "{refusal}");
+        }
+        for sound in [
+            "  1 mkwvtfisll flfssaysrg vf\n//",
+            "MKWVT FISLLFLF SSAYSRGVF 22",
+            "MKWvtfISLL-FLFSSAYSRGVF",
+        ] {
+            assert_eq!(residues_of(sound).unwrap(), "MKWVTFISLLFLFSSAYSRGVF");
+        }
+    }
 
     #[test]
     fn a_header_inside_a_line_is_never_taken_for_residues() {

@@ -11,6 +11,7 @@
 //! 5. [`Presence`] says which samples have each group, with q-values of its own.
 //! 6. A [`ShiftTrial`] finds the peptide from which an unidentified spectrum differs at one residue.
 
+mod chemistry;
 mod competition;
 mod copies;
 mod decoy;
@@ -26,12 +27,14 @@ mod presence;
 mod proteins;
 mod q_value;
 mod residue_order;
+mod sample;
 mod shifted;
 mod trusted_peaks;
 mod trypsin;
 mod variant;
 mod warnings;
 
+pub use chemistry::Chemistry;
 pub use competition::{assess, assess_batch, assess_one_by_one, assess_prepared, search_options};
 pub use copies::Copies;
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
@@ -39,12 +42,16 @@ pub use digest::{background_holders, digest, digest_for, mark_background};
 pub use excerpt::{Excerpt, FastaEntry};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::{names_no_peptide, neutral_mass};
+pub use precursor::is_coarse;
 pub use prepared::PreparedBatch;
-pub use presence::{Claim, Finding, Presence, Sample};
+pub use presence::{Claim, Finding, Presence};
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins, sequence_of};
 pub use q_value::{error_of_confident, least_margin, pooled_q_values, q_values};
+pub use sample::Sample;
 pub use shifted::{Candidate, Parents, ShiftTrial, shift_request};
-pub use warnings::{PERHAPS_AN_ION_TRAP, file_warnings, nameless_warning, rate_warnings};
+pub use warnings::{
+    ION_TRAP_ADVICE, PERHAPS_AN_ION_TRAP, file_warnings, is_unfit, nameless_warning, rate_warnings,
+};
 
 /// One spelling for peptides that differ only in I and L, which have the same mass.
 pub fn peptide_key(peptide: &str) -> String {

@@ -17,7 +17,7 @@ const MOST_ERROR_PPM: f64 = 100.0;
 const MOST_ERROR_IN_TRAP_DA: f64 = 4.0;
 
 /// Whether this is a tolerance for an ion trap.
-pub(crate) fn is_coarse(tolerance: FragmentTolerance) -> bool {
+pub fn is_coarse(tolerance: FragmentTolerance) -> bool {
     matches!(tolerance, FragmentTolerance::Da(da) if da > COARSE_DA)
 }
 

@@ -2,64 +2,30 @@
 //!
 //! A claim is about one protein group in one sample. A winning decoy names a real peptide of a
 //! library, so it makes claims as a wrong target does, and the two compete for each.
+//! Invariant: all of a claim but its q-value comes from its own sample, the group included.
 //! `journal/samples-by-proteins.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io;
 
 use api::Winner;
-use formats::CONFIDENT_MARGIN;
 
-use crate::q_value::{estimate_with, least_margin};
+use crate::q_value::estimate_with;
 use crate::warnings::LEAST_ERROR;
-use crate::{Excerpt, Proteins, sequence_of};
-
-/// What one sample's spectra say. Sequences are bare residues, with I written as L.
-#[derive(Clone, Debug, Default)]
-pub struct Sample {
-    /// Those of the confident matches, each with its count of spectra and its best margin.
-    confident: BTreeMap<String, (usize, f64)>,
-    /// Those of the decoys that would have been confident as targets, each with its best margin.
-    decoys: BTreeMap<String, f64>,
-}
-
-impl Sample {
-    /// `winners` are those of one whole file.
-    pub fn of(winners: &[Winner]) -> Sample {
-        let (least, mut sample) = (least_margin(winners), Sample::default());
-        // A blank's decoys tell of chance too, though it has no margin that would be confident.
-        let least_of_decoys = if least.is_finite() { least } else { CONFIDENT_MARGIN };
-        for Winner { peptide, margin, decoy } in winners {
-            let counts = *margin >= if *decoy { least_of_decoys } else { least };
-            let Some(sequence) = counts.then(|| sequence_of(peptide)).flatten() else { continue };
-            let best = if *decoy {
-                sample.decoys.entry(sequence).or_default()
-            } else {
-                let (spectra, best) = sample.confident.entry(sequence).or_default();
-                *spectra += 1;
-                best
-            };
-            *best = margin.max(*best);
-        }
-        sample
-    }
-
-    pub fn sequences(&self) -> impl Iterator<Item = &String> {
-        self.confident.keys().chain(self.decoys.keys())
-    }
-}
+use crate::{Excerpt, ProteinGroup, Proteins, Sample};
 
 /// How far a sample's peptides prove a protein group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {
     /// Its q-value is within the false discovery rate.
     WithinRate,
-    /// It has two unique peptides, and no decoy is as good. Few claims cannot reach that rate.
+    /// It has two unique peptides, and no decoy of the sample is as good. Few claims cannot reach that rate.
     TwoPeptides,
     /// Neither of those.
     Weak,
     /// Other groups explain all its specific peptides.
     NoUniquePeptide,
-    /// No background was given, and most of the sample or the study is of something that the FASTA file lacks.
+    /// Most of the sample is of something that is neither in the FASTA file nor in a background.
     NoBackground,
     NoSpecificPeptide,
 }
@@ -95,134 +61,266 @@ impl Claim {
     };
 }
 
+/// A protein is known by its place in the FASTA file.
 #[derive(Clone, Debug, Default)]
 pub struct Presence {
-    /// By the sample, and the protein's place in the FASTA file. A group has that of its first.
-    claims: BTreeMap<(usize, u32), Claim>,
-    /// How many claims have a q-value, and the lowest that any has.
+    samples: Vec<SampleClaims>,
+    /// How many claims have a q-value, without copies, and the lowest that any has.
     pub competing: usize,
     pub least_q_value: Option<f64>,
 }
 
+#[derive(Clone, Debug, Default)]
+struct SampleClaims {
+    /// The fewest that explain the sample. Each has the proteins that it cannot tell apart.
+    groups: Vec<(Vec<u32>, Claim)>,
+    /// For each of those proteins, its place in `groups`.
+    group_of: HashMap<u32, usize>,
+    /// For any protein, its confident sequences: each has a number, and its spectra if it is specific.
+    sequences: HashMap<u32, Vec<(usize, Option<usize>)>>,
+}
+
+/// A sequence, and the margins of its spectra in one sample.
+type Ground<'a> = (&'a str, &'a [f64]);
+/// For each sequence, the proteins that have it anywhere.
+type Holders<'a> = HashMap<&'a str, Vec<u32>>;
+
+/// The better side of one claim.
+struct Contest<'a> {
+    /// The sample and its group, if the claim has a target.
+    claim: Option<(usize, usize)>,
+    winner: Winner,
+    grounds: Vec<Ground<'a>>,
+}
+
 impl Presence {
-    /// `proteins` were inferred from `excerpt`, for all `samples` together. `background` has the
-    /// sequences that other proteins of the samples have too, if those were given.
+    /// `background` has the sequences that other proteins of the samples have too, if those were given.
     pub fn judge(
         samples: &[Sample],
-        (excerpt, proteins): (&Excerpt, &Proteins),
+        excerpt: &Excerpt,
         background: Option<&HashMap<String, String>>,
         fdr: f64,
-    ) -> Presence {
+    ) -> io::Result<Presence> {
         let is_specific = |sequence: &str| !background.is_some_and(|it| it.contains_key(sequence));
-        let place_of = |protein: usize| proteins.proteins[protein].place;
-        let leaders = HashSet::<_>::from_iter(proteins.groups.iter().map(|it| it.proteins[0]));
-        let mut presence = Presence::default();
-        // For each claim, its unique sequences with their margins.
-        let mut grounds = BTreeMap::<(usize, u32), Vec<(&str, f64)>>::new();
-        // For each sample, how many of its peptides the proteins have, and how many it has.
-        let mut shares = Vec::new();
+        let holders =
+            excerpt.holders(samples.iter().flat_map(Sample::sequences).map(|it| &**it).collect());
+        let (mut presence, mut contests) = (Presence::default(), Vec::new());
         for (number, sample) in samples.iter().enumerate() {
-            let mut explained = 0;
-            for (sequence, &(spectra, margin)) in &sample.confident {
-                let Some(occurrences) = proteins.occurrences.get(sequence) else { continue };
-                explained += 1;
-                let groups = occurrences.iter().filter(|it| leaders.contains(&it.protein)).count();
-                for occurrence in occurrences {
-                    let key = (number, place_of(occurrence.protein));
-                    let claim = presence.claims.entry(key).or_insert(Claim::NONE);
-                    if !is_specific(sequence) {
-                        claim.shared_peptides += 1;
-                        continue;
-                    }
-                    claim.specific_peptides += 1;
-                    claim.spectra += spectra;
-                    claim.finding = Finding::NoUniquePeptide;
-                    if groups == 1
-                        && leaders.contains(&occurrence.protein)
-                        && occurrence.is_evidence
-                    {
-                        claim.unique_peptides += 1;
-                        grounds.entry(key).or_default().push((sequence, margin));
-                    }
-                }
-            }
-            shares.push((explained, sample.confident.len()));
-        }
-        // A small sample may have only conserved peptides by chance, so the others count too.
-        let of_all = shares.iter().fold((0, 0), |sum, own| (sum.0 + own.0, sum.1 + own.1));
-        let is_explained = |sample: usize| {
-            background.is_some() || [shares[sample], of_all].iter().all(|it| 2 * it.0 >= it.1)
-        };
-
-        let leaders = HashSet::<u32>::from_iter(leaders.into_iter().map(place_of));
-        let decoys = samples.iter().flat_map(|it| it.decoys.keys().map(String::as_str));
-        let holders = excerpt.holders(decoys.filter(|it| is_specific(it)).collect());
-        let mut rivals = BTreeMap::<(usize, u32), Vec<(&str, f64)>>::new();
-        for (number, sample) in samples.iter().enumerate() {
-            for (sequence, &margin) in &sample.decoys {
-                let Some(places) = holders.get(sequence.as_str()) else { continue };
-                let place = places.iter().find(|it| leaders.contains(it)).unwrap_or(&places[0]);
-                rivals.entry((number, *place)).or_default().push((sequence, margin));
-            }
+            let (mut own, grounds) = SampleClaims::of(sample, excerpt, &holders, is_specific)?;
+            contests.extend(own.compete((number, sample), grounds, &holders, is_specific));
+            presence.samples.push(own);
         }
 
-        let keys = Vec::from_iter(BTreeSet::from_iter(grounds.keys().chain(rivals.keys())));
-        let winners = Vec::from_iter(keys.iter().map(|&key| {
-            let [target, decoy] =
-                [&grounds, &rivals].map(|side| side.get(key).map_or(0.0, score_of));
-            Winner {
-                peptide: format!("{key:?}"),
-                margin: target.max(decoy),
-                decoy: decoy >= target,
-            }
-        }));
-        let best_decoy = winners.iter().filter(|it| it.decoy).fold(0.0, |a, b| b.margin.max(a));
+        contests.sort_by(|a, b| b.winner.margin.total_cmp(&a.winner.margin));
+        let mut seen = HashSet::new();
+        let is_first = Vec::from_iter(contests.iter().map(|it| are_new(&it.grounds, &mut seen)));
         // Near-isomers have no decoys. They are few among the peptides, but each can make a claim of
         // its own, where the right peptides share theirs.
-        let mut margins =
-            Vec::from_iter(samples.iter().flat_map(|it| it.confident.values().map(|it| it.1)));
-        margins.sort_by(|a, b| b.total_cmp(a));
+        let margins = best_margins(samples);
         let isomers = |score| LEAST_ERROR * margins.partition_point(|&it| it >= score) as f64;
-        let q_values = estimate_with(&Vec::from_iter(&winners), isomers);
-        for ((key, winner), q_value) in keys.into_iter().zip(&winners).zip(q_values) {
-            let (Some(claim), Some(own)) = (presence.claims.get_mut(key), grounds.get(key)) else {
-                continue;
-            };
+        let winners = Vec::from_iter(contests.iter().map(|it| &it.winner));
+        let q_values = estimate_with(&winners, &is_first, isomers);
+        for ((contest, is_first), q_value) in contests.iter().zip(is_first).zip(q_values) {
+            let Some((sample, group)) = contest.claim else { continue };
+            let claim = &mut presence.samples[sample].groups[group].1;
             claim.q_value = q_value;
-            claim.finding = if !is_explained(key.0) {
-                Finding::NoBackground
-            } else if q_value <= fdr {
-                Finding::WithinRate
-            } else if winner.margin > best_decoy && apart(own).count() >= 2 {
-                Finding::TwoPeptides
-            } else {
-                Finding::Weak
-            };
-            presence.competing += 1;
+            if q_value <= fdr && claim.finding != Finding::NoBackground {
+                claim.finding = Finding::WithinRate;
+            }
+            presence.competing += usize::from(is_first);
             presence.least_q_value = Some(q_value.min(presence.least_q_value.unwrap_or(1.0)));
         }
-        presence
+        Ok(presence)
     }
 
-    /// `place` is that of a protein in the FASTA file.
-    pub fn claim(&self, sample: usize, place: u32) -> Claim {
-        self.claims.get(&(sample, place)).copied().unwrap_or(Claim::NONE)
+    /// Only one of the sample's own [groups](Presence::groups) has unique peptides, and so can be detected.
+    pub fn claim(&self, sample: usize, proteins: &[u32]) -> Claim {
+        let own = &self.samples[sample];
+        let group = proteins.first().and_then(|it| own.group_of.get(it)).map(|&at| &own.groups[at]);
+        match group {
+            Some((members, claim))
+                if members.len() == proteins.len()
+                    && proteins
+                        .iter()
+                        .all(|it| own.group_of.get(it) == own.group_of.get(&members[0])) =>
+            {
+                *claim
+            }
+            _ => own.count(proteins),
+        }
     }
 
-    pub fn findings(&self) -> impl Iterator<Item = (usize, Finding)> {
-        self.claims.iter().map(|((sample, _), claim)| (*sample, claim.finding))
+    /// The protein, and those that the sample cannot tell from it.
+    pub fn group_of(&self, sample: usize, protein: u32) -> Option<&[u32]> {
+        let own = &self.samples[sample];
+        own.group_of.get(&protein).map(|&at| &own.groups[at].0[..])
     }
+
+    /// The fewest groups that explain the sample's specific peptides.
+    pub fn groups(&self, sample: usize) -> impl Iterator<Item = &[u32]> {
+        self.samples[sample].groups.iter().map(|it| &it.0[..])
+    }
+}
+
+impl SampleClaims {
+    /// Also gives the unique peptides of each group. No claim has been held against a decoy yet.
+    fn of<'a>(
+        sample: &'a Sample,
+        excerpt: &Excerpt,
+        holders: &Holders,
+        is_specific: impl Fn(&str) -> bool,
+    ) -> io::Result<(SampleClaims, Vec<Vec<Ground<'a>>>)> {
+        let sequences = sample.confident.keys();
+        let places = sequences.clone().filter_map(|it| holders.get(&**it)).flatten();
+        let proteins = Proteins::infer_among(
+            BTreeSet::from_iter(places).into_iter().map(|it| (it, &excerpt.entries[it])),
+            &sequences.clone().map(|it| (it.clone(), is_specific(it))).collect(),
+            &[sequences.clone().cloned().collect()],
+        )?;
+        let known =
+            sequences.filter(|it| proteins.occurrences.contains_key(*it) || !is_specific(it));
+        let is_explained = 2 * known.count() >= sample.confident.len();
+
+        let leaders = HashSet::from_iter(proteins.groups.iter().map(|it| it.proteins[0]));
+        let (mut own, mut grounds) = (SampleClaims::default(), Vec::new());
+        for (number, (sequence, occurrences)) in proteins.occurrences.iter().enumerate() {
+            let spectra = is_specific(sequence).then(|| sample.confident[sequence].len());
+            for it in occurrences {
+                own.sequences
+                    .entry(proteins.proteins[it.protein].place)
+                    .or_default()
+                    .push((number, spectra));
+            }
+        }
+        for group in &proteins.groups {
+            let (members, unique) = members_of(group, &proteins, &leaders);
+            let places = members.into_iter().map(|it| proteins.proteins[it].place);
+            let places = Vec::from_iter(places.filter(|it| !own.group_of.contains_key(it)));
+            if places.is_empty() {
+                continue;
+            }
+            let mut claim = Claim { unique_peptides: unique.len(), ..own.count(&places) };
+            if !unique.is_empty() {
+                claim.finding = if is_explained { Finding::Weak } else { Finding::NoBackground };
+            }
+            own.group_of.extend(places.iter().map(|&it| (it, own.groups.len())));
+            own.groups.push((places, claim));
+            let ground = |it| sample.confident.get_key_value(it).map(|it| (&**it.0, &**it.1));
+            grounds.push(unique.into_iter().filter_map(ground).collect());
+        }
+        Ok((own, grounds))
+    }
+
+    /// The peptides that any of the `proteins` has, of which none is known to be unique.
+    fn count(&self, proteins: &[u32]) -> Claim {
+        let sequences = proteins.iter().filter_map(|it| self.sequences.get(it)).flatten();
+        let mut claim = Claim::NONE;
+        for &(_, spectra) in BTreeSet::from_iter(sequences) {
+            let Some(spectra) = spectra else {
+                claim.shared_peptides += 1;
+                continue;
+            };
+            claim.specific_peptides += 1;
+            claim.spectra += spectra;
+            claim.finding = Finding::NoUniquePeptide;
+        }
+        claim
+    }
+
+    /// Holds each group's `grounds` against the sample's decoys.
+    fn compete<'a>(
+        &mut self,
+        (number, sample): (usize, &'a Sample),
+        grounds: Vec<Vec<Ground<'a>>>,
+        holders: &Holders,
+        is_specific: impl Fn(&str) -> bool,
+    ) -> Vec<Contest<'a>> {
+        // By a group's first protein: the targets and the decoys.
+        let mut sides = BTreeMap::<u32, [Vec<Ground>; 2]>::new();
+        for ((places, _), own) in self.groups.iter().zip(grounds).filter(|it| !it.1.is_empty()) {
+            sides.entry(places[0]).or_default()[0] = own;
+        }
+        for (sequence, margins) in sample.decoys.iter().filter(|it| is_specific(it.0)) {
+            let Some(places) = holders.get(&**sequence) else { continue };
+            let group = places.iter().find_map(|it| self.group_of.get(it));
+            let place = group.map_or(places[0], |&it| self.groups[it].0[0]);
+            sides.entry(place).or_default()[1].push((sequence, margins));
+        }
+        let contests = Vec::from_iter(sides.into_iter().map(|(place, [targets, decoys])| {
+            let [target, decoy] = [&targets, &decoys].map(|it| apart(it).sum::<f64>());
+            Contest {
+                claim: (!targets.is_empty()).then(|| (number, self.group_of[&place])),
+                winner: Winner {
+                    peptide: String::new(),
+                    margin: target.max(decoy),
+                    decoy: decoy >= target,
+                },
+                grounds: if decoy >= target { decoys } else { targets },
+            }
+        }));
+        let decoys = contests.iter().filter(|it| it.winner.decoy);
+        let best_decoy = decoys.fold(0.0, |best, it| it.winner.margin.max(best));
+        for Contest { claim, winner, grounds } in &contests {
+            let Some(claim) = claim.map(|(_, group)| &mut self.groups[group].1) else { continue };
+            if claim.finding == Finding::Weak
+                && winner.margin > best_decoy
+                && apart(grounds).count() >= 2
+            {
+                claim.finding = Finding::TwoPeptides;
+            }
+        }
+        contests
+    }
+}
+
+/// The group's proteins, and the sequences that are evidence of it alone. Any other protein that has
+/// all of those explains the sample as well, and so is a member too.
+fn members_of<'a>(
+    group: &'a ProteinGroup,
+    proteins: &Proteins,
+    leaders: &HashSet<usize>,
+) -> (Vec<usize>, Vec<&'a String>) {
+    let is_evidence = |sequence: &String, protein: usize| {
+        proteins.occurrences[sequence].iter().any(|it| it.protein == protein && it.is_evidence)
+    };
+    let unique = Vec::from_iter(group.sequences.iter().filter(|&sequence| {
+        let holders = proteins.occurrences[sequence].iter();
+        is_evidence(sequence, group.proteins[0])
+            && holders.filter(|it| leaders.contains(&it.protein)).count() == 1
+    }));
+    let has_all =
+        |&&it: &&usize| !unique.is_empty() && unique.iter().all(|own| is_evidence(own, it));
+    let members = group.proteins.iter().chain(group.subsets.iter().filter(has_all));
+    (members.copied().collect(), unique)
+}
+
+/// Whether none of the spectra has been `seen`. As for [`crate::Copies`], a spectrum is known by its
+/// peptide and its margin. What rests on a copy counts only where it is strongest, so ask best first.
+fn are_new<'a>(grounds: &[Ground<'a>], seen: &mut HashSet<(&'a str, u64)>) -> bool {
+    let spectra =
+        || grounds.iter().flat_map(|it| it.1.iter().map(|margin| (it.0, margin.to_bits())));
+    let are_new = spectra().all(|it| !seen.contains(&it));
+    seen.extend(spectra());
+    are_new
+}
+
+/// That of each confident sequence of each sample, without copies, and the highest first.
+fn best_margins(samples: &[Sample]) -> Vec<f64> {
+    let all = samples.iter().flat_map(|it| &it.confident).map(|it| (&**it.0, &**it.1));
+    let (mut all, mut seen) = (Vec::from_iter(all.map(|it| (best(it.1), it))), HashSet::new());
+    all.sort_by(|a, b| b.0.total_cmp(&a.0));
+    all.into_iter().filter(|it| are_new(&[it.1], &mut seen)).map(|it| it.0).collect()
+}
+
+fn best(margins: &[f64]) -> f64 {
+    margins.iter().copied().fold(0.0, f64::max)
 }
 
 /// A peptide within another, as from a missed cleavage, would repeat the same mistake.
-fn apart<'a>(peptides: &'a [(&str, f64)]) -> impl Iterator<Item = f64> + 'a {
+fn apart<'a>(peptides: &'a [Ground]) -> impl Iterator<Item = f64> + 'a {
     let outermost =
-        |own: &&(&str, f64)| !peptides.iter().any(|it| it.0 != own.0 && it.0.contains(own.0));
+        |own: &&Ground| !peptides.iter().any(|it| it.0 != own.0 && it.0.contains(own.0));
     peptides.iter().filter(outermost).map(|outer| {
-        peptides.iter().filter(|it| outer.0.contains(it.0)).fold(0.0, |best, it| it.1.max(best))
+        peptides.iter().filter(|it| outer.0.contains(it.0)).map(|it| best(it.1)).fold(0.0, f64::max)
     })
-}
-
-fn score_of<'a>(peptides: &impl AsRef<[(&'a str, f64)]>) -> f64 {
-    apart(peptides.as_ref()).sum()
 }

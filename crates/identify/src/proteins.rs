@@ -6,10 +6,10 @@ use std::io::{self, BufRead};
 
 use aho_corasick::AhoCorasick;
 
-use crate::Excerpt;
 use crate::enzyme::Enzymes;
 use crate::excerpt::with_l_for_i;
 use crate::fasta::STOP;
+use crate::{Excerpt, FastaEntry};
 
 /// A proteome has many shorter sequences by chance, above all with I and L alike.
 const UNMISTAKABLE_LENGTH: usize = 9;
@@ -95,6 +95,15 @@ impl Proteins {
         sequences: &BTreeMap<String, bool>,
         files: &[BTreeSet<String>],
     ) -> io::Result<Proteins> {
+        Proteins::infer_among(&excerpt.entries, sequences, files)
+    }
+
+    /// `entries` are in the order of their places.
+    pub(crate) fn infer_among<'a>(
+        entries: impl IntoIterator<Item = (&'a u32, &'a FastaEntry)>,
+        sequences: &BTreeMap<String, bool>,
+        files: &[BTreeSet<String>],
+    ) -> io::Result<Proteins> {
         let listed: Vec<_> = sequences.iter().collect();
         let finder = AhoCorasick::new(sequences.keys()).map_err(io::Error::other)?;
         let accepted = listed.iter().filter(|it| *it.1).map(|it| it.0.as_bytes());
@@ -111,7 +120,7 @@ impl Proteins {
                 || is_tryptic != Some(true) && enzymes.can_cut(chain, ends)
         };
         let mut found = Proteins::default();
-        for (&place, entry) in &excerpt.entries {
+        for (&place, entry) in entries {
             let (protein, residues) = (found.proteins.len(), entry.residues.as_bytes());
             let mut pieces = pieces_of(protein, residues, &finder, is_cut);
             let doubtful = pieces.iter().filter(|it| !it.1.is_evidence && *listed[it.0].1);

@@ -67,15 +67,19 @@ pub fn pooled_q_values(files: &[impl AsRef<[Winner]>], fdr: f64) -> Vec<QValues>
 
 /// For each target, the least estimated rate at any threshold on the margin that accepts it.
 fn estimate(winners: &[&Winner]) -> Vec<f64> {
-    estimate_with(winners, |_| 0.0)
+    let mut copies = Copies::default();
+    estimate_with(winners, &Vec::from_iter(winners.iter().map(|it| copies.is_first(it))), |_| 0.0)
 }
 
+/// A winner counts only if it `is_first` of its copies.
 /// `unseen` gives the wrong targets that no decoy stands for, among those with at least some margin.
-pub(crate) fn estimate_with(winners: &[&Winner], unseen: impl Fn(f64) -> f64) -> Vec<f64> {
+pub(crate) fn estimate_with(
+    winners: &[&Winner],
+    is_first: &[bool],
+    unseen: impl Fn(f64) -> f64,
+) -> Vec<f64> {
     let mut order: Vec<usize> = (0..winners.len()).collect();
     order.sort_by(|&a, &b| winners[b].margin.total_cmp(&winners[a].margin));
-    let mut copies = Copies::default();
-    let is_first = Vec::from_iter(winners.iter().map(|it| copies.is_first(it)));
     let count = |places: &[usize], decoy: bool| {
         places.iter().filter(|&&at| winners[at].decoy == decoy && is_first[at]).count()
     };

@@ -18,6 +18,10 @@ const FEWEST_FOR_A_RATE: usize = 20;
 /// About this share of confident matches are near-isomers, whatever the q-values say.
 pub(crate) const LEAST_ERROR: f64 = 0.005;
 
+/// It follows a count of spectra.
+pub const ION_TRAP_ADVICE: &str = "were measured in an ion trap, which is too coarse for this \
+    fragment tolerance. Search them with --fragment-da 0.5.";
+
 /// The last of [`file_warnings`], for when nothing else explains a run without a match.
 pub const PERHAPS_AN_ION_TRAP: &str = "No match is confident. The file does not say how its fragments \
     were measured; if it was in an ion trap, pass --fragment-da 0.5.";
@@ -42,11 +46,7 @@ pub fn file_warnings(
     let (in_trap, not_in_trap) =
         (measured(|how| how.ion_trap == Some(true)), measured(|how| how.ion_trap == Some(false)));
     let counted = [
-        (
-            if is_coarse { 0 } else { in_trap },
-            "were measured in an ion trap, which is too coarse for this fragment tolerance. \
-             Search them with --fragment-da 0.5.",
-        ),
+        (if is_coarse { 0 } else { in_trap }, ION_TRAP_ADVICE),
         (
             if is_coarse { not_in_trap } else { 0 },
             "have high-resolution fragments. --fragment-da 0.02 tells their peptides apart better.",
@@ -82,6 +82,14 @@ pub fn file_warnings(
         warnings.push(PERHAPS_AN_ION_TRAP.to_owned());
     }
     warnings
+}
+
+/// Whether the way it was measured keeps a spectrum from a confident match under these `options`.
+pub fn is_unfit(how: &Acquisition, verdict: Verdict, options: &SearchOptions) -> bool {
+    how.ion_trap == Some(true) && !precursor::is_coarse(options.fragment)
+        || how.profile == Some(true)
+        || how.is_dia()
+        || verdict == Verdict::UnknownCharge
 }
 
 /// Whole sentences about the error rate of a run whose spectra have these `q_values`.

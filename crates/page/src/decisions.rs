@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use api::{Coverage, FilterMark, Status};
+use api::{Coverage, FilterMark, SearchRequest, Status};
 use client::changes::{grown_labs, is_outdated, was_restored};
 use client::retries::{Nodes, Tries};
-use client::{FilterNews, FilterWatch, RunSummary, SavedSummary};
+use client::{FilterNews, FilterWatch, Misfits, RunSummary, SavedSummary};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -26,6 +26,8 @@ pub enum Question {
     GrownMarks { then: Marks, latest: Marks },
     /// Whether the filter now keeps other deposits than for a batch that `covered` these.
     Corrections { then: Marks, news: FilterNews, covered: BTreeMap<String, u32> },
+    /// The warnings about the spectra of a file that can have no sighting at this fragment tolerance.
+    Misfits { file: String, counts: Misfits, fragment_da: Option<f64>, fragment_ppm: Option<f64> },
     /// The next attempt of a request, or null if it is given up. `failed` is how the last one ended, with its reply's body.
     Attempt { tries: Option<Tries>, deadline_ms: Option<u64>, failed: Option<(End, String)> },
 }
@@ -49,6 +51,10 @@ impl Question {
                 watch.resume(covered.clone());
                 let is_corrected = watch.note(news).iter().any(|lab| covered.contains_key(lab));
                 json!({"is_corrected": is_corrected, "is_in_doubt": watch.labs_in_doubt().next().is_some()})
+            }
+            Question::Misfits { file, counts, fragment_da, fragment_ppm } => {
+                let options = SearchRequest { fragment_da, fragment_ppm, ..Default::default() };
+                json!(counts.warnings(&file, &options.for_sightings()))
             }
             Question::Attempt { tries, deadline_ms, failed } => {
                 let nodes = Nodes::new(&[String::new()], WAIT_FOR_GATEWAY);

@@ -1,6 +1,7 @@
 //! A file's spectra for the page, which keeps them whole so that it can draw them.
 
-use api::QuerySpectrum;
+use api::{QuerySpectrum, SearchRequest};
+use client::Misfits;
 use serde::{Deserialize, Serialize};
 
 use crate::{Failure, Host, tell};
@@ -45,16 +46,19 @@ pub struct WholeFile {
     digest: String,
     /// Those of `spectramesh search`, with the ones about the whole file first.
     warnings: Vec<String>,
+    misfits: Misfits,
 }
 
 /// Tells of every entry. A file that is cut off is a failure.
 pub fn read(host: impl Host, name: &str) -> Result<WholeFile, Failure> {
     let (mut reader, mut digest) = (formats::read_queries(host, name)?, blake3::Hasher::new());
+    let mut misfits = Misfits::new(&SearchRequest::default().for_sightings());
     loop {
         let (mut entries, mut body, mut failure) = (Vec::new(), Vec::new(), None);
         for entry in reader.by_ref().take(ENTRIES_AT_ONCE) {
             entries.push(match entry {
                 Ok(named) => {
+                    misfits.note(&named.acquisition, &named.spectrum);
                     let spectrum = QuerySpectrum::new(named.id, named.spectrum);
                     Entry::Spectrum(Outline::of(spectrum, &mut body))
                 }
@@ -76,5 +80,5 @@ pub fn read(host: impl Host, name: &str) -> Result<WholeFile, Failure> {
     let mut warnings = reader.warnings();
     warnings.sort_by_key(|warning| warning.entry.is_some());
     let warnings = warnings.iter().map(ToString::to_string).collect();
-    Ok(WholeFile { digest: digest.finalize().to_string(), warnings })
+    Ok(WholeFile { digest: digest.finalize().to_string(), warnings, misfits })
 }

@@ -209,6 +209,11 @@ class Answer:
             for result in batch["results"]:
                 vars(result)["coverage"] = coverage
             results += batch["results"]
+        # A table's rows were sent file by file.
+        if rows := [row for batch in batches for row in batch.get("rows", ())]:
+            for sent, (result, row) in enumerate(zip(results, rows, strict=True)):
+                vars(result).update(_sent=sent, _row=row)
+            results.sort(key=lambda it: vars(it)["_row"])
         return cls(results, Coverage.common_to(coverages), skipped, options)
 
     def __iter__(self) -> Iterator[Result]:

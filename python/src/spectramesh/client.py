@@ -19,7 +19,7 @@ from .gateways import Gateways, to_json
 from .identification import Identifications, MatchCollector
 from .lookup import Lookup, ProteinLookup, ProteinPeptide, SequenceLookup
 from .sightings import Sightings
-from .spectra import Sample, samples_of
+from .spectra import Sample, kept, samples_of
 from .study import FilePath, Study, check_fdr, errors_for_python, for_python, output_of, proteins_of
 from .variants import Variants
 
@@ -159,6 +159,7 @@ class Client:
         fdr: float | None = None,
         fasta: FilePath | None = None,
         background: FilePath | None = None,
+        look_up_proteins: bool = False,  # The command's flag says what it gains, and why it is off.
         output: FilePath | None = None,
         parquet: bool = False,
         precursor_ppm: float | None = None,
@@ -184,10 +185,13 @@ class Client:
         Several files, or a table's values of `file`, are counted together, and each is also judged by itself.
         `fasta` and `background` give the result its `proteins` and `samples`. `output` is a folder for all the
         command's files, which `merge` can pool with others, and `parquet` adds the typed ones.
+        `look_up_proteins` sends the labs the peptides of `fasta`, so that a protein without a hit can be `not_detected`.
         """
         if fdr is None:
             fdr = as_of.fdr if isinstance(as_of, Answer) and as_of.fdr else DEFAULT_FDR
         check_fdr(fdr)
+        if look_up_proteins and fasta is None:
+            raise ValueError("`look_up_proteins` works only with `fasta`")
         options = {
             **_tolerances(precursor_ppm, precursor_da, isotope_errors, fragment_da, fragment_ppm),
             "deadline_ms": deadline_ms,
@@ -197,7 +201,7 @@ class Client:
         options = {"isotope_errors": IDENTIFY_ISOTOPE_ERRORS} | self._plan("identify", options, as_of, after)
         names = [UNNAMED if sample.name is None else sample.name for sample in samples]
         with errors_for_python():
-            study = _native.Study(names, _request(options), fdr, proteins_of(fasta, background), output_of(output, parquet))
+            study = _native.Study(names, _request(options), fdr, proteins_of(fasta, background), look_up_proteins, output_of(output, parquet))
         if shortfall := study.begin(self._gateways.native, all(sample.is_file for sample in samples)):
             warnings.warn(shortfall, BudgetWarning, stacklevel=2)
         answer = replace(self._search_all(samples, options, skip_invalid, as_of, after, (study, matches)), fdr=fdr)
@@ -220,9 +224,9 @@ class Client:
         options |= {name: list(value) for name, value in options.items() if isinstance(value, Iterator)}
         options["where"] = lists_of(options.get("where"))
         tolerances = _tolerances(*map(options.get, ("precursor_ppm", "precursor_da", "isotope_errors", "fragment_da", "fragment_ppm")))
-        proteins = "\n".join(_text_of(path) for path in (fasta, background) if path is not None)
-        shifts = _native.Shifts(proteins, _request(_repeated("identify", tolerances, options.get("as_of"))))
-        spectra = list(spectra) if isinstance(spectra, Iterator) else spectra
+        of_background = None if background is None else _text_of(background)
+        shifts = _native.Shifts(_text_of(fasta), of_background, _request(_repeated("identify", tolerances, options.get("as_of"))))
+        spectra = kept(spectra)
         found = self.identify(spectra, fdr=fdr, **options)
         # A candidate is judged against the usual ten peptides, whatever the search of `as_of` had.
         fixed = {"isotope_errors": [0], "k": 10, "distinct": "peptide", "min_score": 0}
@@ -278,12 +282,13 @@ class Client:
         if not sequences:
             raise ValueError("give at least one sequence")
         options = {"where": lists_of(where), "context": True, "deadline_ms": deadline_ms}
-        found = SequenceLookup._of(self._gateways.lookup_all({"sequences": list(dict.fromkeys(sequences)), **options}))
+        with self._gateways.watching_filter(options) as corrections:
+            found = SequenceLookup._of(self._gateways.lookup_all({"sequences": list(dict.fromkeys(sequences)), **options}))
         if not found.coverage.has_all_wanted:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=3)
         elif found.coverage.uneven:
             warnings.warn(str(found.coverage), UnevenCoverageWarning, stacklevel=3)
-        return found
+        return replace(found, coverage=replace(found.coverage, uneven=True)) if corrections else found
 
     def retired(self, coverage: Coverage, lab: str) -> list[int]:
         """The deposits of `lab` that were left out as retired. It asks a gateway if `coverage` omits them."""
@@ -336,12 +341,14 @@ class Client:
         study, matches = identifying or (None, None)
         skipped: list[str] = []
         answers = []
-        # The run has no name here, so that an interruption drops it, which cancels it.
-        for batch in self._gateways.run(samples, _request(options), skipped if skip_invalid else None, study):
-            results = Result._all_of(batch)
-            if matches:
-                matches.add(results, batch["assessments"])
-            answers.append(batch | {"results": results, "assessments": None})
+        # A study watches the filter itself, since its tables must know of a correction.
+        with self._gateways.watching_filter({} if study else options) as corrections:
+            # The run has no name here, so that an interruption drops it, which cancels it.
+            for batch in self._gateways.run(samples, _request(options), skipped if skip_invalid else None, study):
+                results = Result._all_of(batch)
+                if matches:
+                    matches.add(results, batch["assessments"])
+                answers.append(batch | {"results": results, "assessments": None})
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
@@ -356,7 +363,7 @@ class Client:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
             warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
-        return answer
+        return replace(answer, coverage=replace(answer.coverage, uneven=True)) if corrections else answer
 
 
 def _request(options: Mapping[str, Any]) -> str:

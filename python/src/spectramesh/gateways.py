@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import warnings
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from itertools import islice
 from typing import Any
 
 from . import _native
-from .errors import SpectrumError
+from .errors import SpectrumError, UnevenCoverageWarning
 from .spectra import Sample, entries_of
+from .study import for_python
 
 
 class Gateways:
@@ -29,35 +32,52 @@ class Gateways:
         """The answer of each batch, for any number of sequences."""
         return json.loads(self.native.lookup_all(to_json(request)))
 
+    @contextlib.contextmanager
+    def watching_filter(self, options: Mapping[str, Any]) -> Iterator[list[str]]:
+        """Afterwards the list has the warning that was raised, if a corrected context has made the requests uneven."""
+        corrections: list[str] = []
+        if not options.get("where"):
+            yield corrections
+            return
+        request = to_json({**options, "spectra": []})
+        watch, _ = self.native.watch_filter(request)
+        yield corrections
+        if correction := self.native.watch_filter(request, watch)[1]:
+            corrections.append(correction)
+            warnings.warn(for_python(correction), UnevenCoverageWarning, stacklevel=5)
+
     def run(self, samples: Sequence[Sample], request: str, skipped: list[str] | None, study: _native.Study | None) -> Generator[Any, None, None]:
-        """Each batch's answer, as a gateway would give it, and its `file`. But each result is an id, and its rows as lines of JSON.
+        """Each batch's answer, as a gateway would give it, its `file` and the `rows` of its spectra in a table. But each result is an id, and its rows as lines of JSON.
 
         With a `study` it is an identification. A faulty spectrum is listed in `skipped`, or is an error without that list.
         """
         run = _native.Run(self.native, request, self._parallel, study)
+        rows: list[int] = []
         try:
             if samples and isinstance(samples[0].source, _native.Shifts):
                 run.take(samples[0].source)
             elif all(sample.is_file for sample in samples):
                 run.read([sample.source for sample in samples], skipped is not None)
             else:
-                _push_all(samples, run, skipped)
+                _push_all(samples, run, skipped, rows)
+            left = iter(rows)
             for file, results, answer in map(json.loads, run):
-                yield answer | {"results": results, "file": samples[file].name}
+                yield answer | {"results": results, "file": samples[file].name, "rows": list(islice(left, len(results)))}
         finally:
             run.cancel()
         left_out, oddities = run.remarks
         if skipped is not None:
             skipped += left_out
         for oddity in oddities:
-            warnings.warn(oddity, stacklevel=4)
+            warnings.warn(for_python(oddity), stacklevel=4)
 
 
-def _push_all(samples: Sequence[Sample], run: _native.Run, skipped: list[str] | None) -> None:
+def _push_all(samples: Sequence[Sample], run: _native.Run, skipped: list[str] | None, rows: list[int]) -> None:
     for file, sample in enumerate(samples):
-        for place, entry in enumerate(entries_of(sample.source)):
+        for place, entry in enumerate(entries_of(sample.source, sample.rows)):
             if not isinstance(entry, SpectrumError):
-                if not run.push((file, place), entry._fields()):
+                rows += sample.rows[place : place + 1]
+                if not run.push((file, place), sample.name, entry._fields()):
                     return
                 continue
             fault = str(entry) if sample.name is None else f"{sample.name}: {entry}"

@@ -142,4 +142,5 @@ class MatchCollector:
             vars(match).update(zip(_NO_Q_VALUES, q_values[place]), coverage=result.coverage)
             if match.verdict == "confident" and not match.confident:
                 vars(match).update(verdict="weak")
+        self._matches.sort(key=lambda it: vars(it[1]).get("_row", 0))
         return Identifications([match for match, _, _ in self._matches], answer, study)

@@ -43,6 +43,8 @@ class Sample:
     name: str | None
     #: A path, or any number of spectra.
     source: Any
+    #: For a table, the place of each spectrum in it.
+    rows: Sequence[int] = ()
 
     @property
     def is_file(self) -> bool:
@@ -62,12 +64,18 @@ def samples_of(source: Any) -> list[Sample]:
     rest = iter(source)
     first = list(islice(rest, 1))
     if not (first and isinstance(first[0], (str, os.PathLike))):
-        # Only an iterator has lost its first item.
-        return [Sample(None, chain(first, rest) if rest is source else source)]
+        # Even what is no iterator may give its items only once, as a progress bar around a stream does.
+        return [Sample(None, chain(first, rest))]
     paths = [os.fspath(path) for path in chain(first, rest)]
     for path in paths:
         os.stat(path)  # For Python's own error, if there is no such file.
     return [Sample(path, path) for path in paths]
+
+
+def kept(source: Any) -> Any:
+    """The same source of spectra, in a form that can be read twice."""
+    is_stream = not (isinstance(source, (str, os.PathLike)) or hasattr(source, "columns") or _is_one_spectrum(source))
+    return list(source) if is_stream else source
 
 
 def _samples_of_table(table: Any) -> list[Sample]:
@@ -77,23 +85,23 @@ def _samples_of_table(table: Any) -> list[Sample]:
         rows = table.to_dicts()
     else:
         rows = table.astype(object).where(table.notna(), None).to_dict("records")
-    files: dict[str | None, list[Any]] = {}
-    for row in rows:
+    files: dict[str | None, dict[int, Any]] = {}
+    for place, row in enumerate(rows):
         name, id = (None if row.get(column) is None else str(row[column]) for column in ("file", "id"))
-        files.setdefault(name, []).append({**row, "id": id})
-    return [Sample(name, own) for name, own in files.items()]
+        files.setdefault(name, {})[place] = {**row, "id": id}
+    return [Sample(name, list(own.values()), list(own)) for name, own in files.items()]
 
 
 def _is_one_spectrum(source: Any) -> bool:
     return isinstance(source, (Mapping, Spectrum)) or hasattr(source, "peaks") or hasattr(source, "precursor_charge")
 
 
-def entries_of(source: Any) -> Iterator[Spectrum | SpectrumError]:
-    """Each MS2 spectrum of a sample's source, or what is wrong with it."""
+def entries_of(source: Any, rows: Sequence[int] = ()) -> Iterator[Spectrum | SpectrumError]:
+    """Each MS2 spectrum of a sample's source, or what is wrong with it. `rows` are the sample's."""
     if isinstance(source, (str, os.PathLike)):
         yield from (SpectrumError(it) if isinstance(it, str) else Spectrum(*it) for it in _native.Reader(source))
         return
-    for place, entry in enumerate(filter(_is_ms2, source)):
+    for place, entry in zip(rows, source) if rows else enumerate(filter(_is_ms2, source)):
         try:
             yield _convert(entry, f"index={place}")
         except (TypeError, ValueError, OverflowError) as fault:

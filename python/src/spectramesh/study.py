@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     import pandas
 
 FilePath = str | os.PathLike[str]
-_FLAGS = re.compile(r"(?<![\w/-])--(as-of|after|where|fdr|fasta|background|fragment-da|precursor-ppm)\b")
+_FLAGS = re.compile(r"(?<![\w/-])--(as-of|after|where|fdr|fasta|background|fragment-da|look-up-proteins|min-matched-peaks|precursor-ppm)\b")
 
 
 def for_python(text: str) -> str:

@@ -48,6 +48,8 @@ class Variant:
     hit: Hit
     held_peptide: str | None = None
     file: str | None = None
+    #: A protein of the background that has the library's peptide too. Such a variant is not `confident`.
+    background: str | None = None
 
 
 @dataclass(frozen=True)
@@ -63,13 +65,14 @@ class Variants:
     def _of(cls, samples: Sequence[Sample], found: Identifications, shifts: _native.Shifts, search: Callable[[Any], Answer]) -> Variants:
         confident = {id(match.hit) for match in found if match.confident}
         # A match's hit is the only one of its result that has been made.
-        wanted = [confident.isdisjoint(map(id, vars(result)["_unread"].made.values())) for result in found.answer]
+        as_sent = sorted(found.answer, key=lambda it: vars(it).get("_sent", 0))
+        wanted = [confident.isdisjoint(map(id, vars(result)["_unread"].made.values())) for result in as_sent]
         done = 0
         for sample in samples:
             if sample.is_file:
                 done += shifts.guess_file(sample.source, wanted[done:])
                 continue
-            sound = (entry for entry in entries_of(sample.source) if isinstance(entry, Spectrum))
+            sound = (entry for entry in entries_of(sample.source, sample.rows) if isinstance(entry, Spectrum))
             while some := list(islice(sound, GUESSED_AT_ONCE)):
                 shifts.guess(sample.name, [it._fields() for place, it in enumerate(some, done) if wanted[place]])
                 done += len(some)

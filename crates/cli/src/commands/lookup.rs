@@ -8,7 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
-use api::{Coverage, Digest, LabCount, LookupAnswer, LookupRequest, SequencesRequest, Status};
+use api::{
+    Coverage, Digest, LabCount, LookupAnswer, LookupRequest, SearchRequest, SequencesRequest,
+    Status,
+};
 use client::proteins::ProteinReport;
 use client::{FILTER_HINT, Gateways, describe_shares, list_shares, printable};
 
@@ -93,7 +96,12 @@ async fn look_up_proteins(
     let deadline_ms = arguments.deadline_ms.or(Some(PROTEINS_DEADLINE_MS));
     let (filter, context) = (arguments.filter.filter(), Some(true));
     let options = SequencesRequest { deadline_ms, filter, context, ..Default::default() };
-    let run = gateways.lookup_all(&digest.sequences(), &options).await?;
+    let (sequences, filter) = (digest.sequences(), options.filter.clone());
+    let choice = SearchRequest { deadline_ms, filter, ..Default::default() };
+    let looking_up = gateways.lookup_all(&sequences, &options);
+    let (mut run, corrected) = gateways.watching_filter(&choice, looking_up).await?;
+    run.summary.uneven_coverage |= !corrected.is_empty();
+    client::correction_warning(&corrected).inspect(|it| warn(it));
     if options.filter.is_some() && run.labs.is_empty() {
         warn(FILTER_HINT);
     }

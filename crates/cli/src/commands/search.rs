@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use api::{Distinct, MAX_BATCH_SPECTRA, SearchRequest};
 use client::report::{Format, Report};
 use client::run::Batches;
-use client::{Batch, Gateways, RunSummary};
+use client::{Batch, Gateways, Misfits, RunSummary};
 use files::{Access, Draft};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -197,8 +197,8 @@ fn search(arguments: &Arguments<impl Matching>, format: Format) -> anyhow::Resul
     let runtime = client::runtime()?;
     std::thread::scope(|threads| {
         let (sender, mut batches) = mpsc::channel(client::BATCHES_READ_AHEAD);
-        let reader = threads.spawn(|| read_batches(arguments, sender, &progress));
-        runtime.block_on(async {
+        let reader = threads.spawn(|| read_batches(arguments, &plan.options, sender, &progress));
+        let ((), corrected) = runtime.block_on(gateways.watching_filter(&plan.options, async {
             let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
             let mut answers = std::pin::pin!(gateways.search_run(batches, &plan));
             while let Some(answered) = answers.try_next().await? {
@@ -209,7 +209,11 @@ fn search(arguments: &Arguments<impl Matching>, format: Format) -> anyhow::Resul
                 progress.set_message(format!("{} labs missed", summary.coverage.missing.len()));
             }
             anyhow::Ok(())
-        })?;
+        }))?;
+        if let Some(warning) = client::correction_warning(&corrected) {
+            report.run.summary.uneven_coverage = true;
+            progress.suspend(|| eprintln!("warning: {warning}"));
+        }
         report.run.summary.skipped = reader.join().expect("reading does not panic")?;
         anyhow::Ok(())
     })?;
@@ -244,6 +248,7 @@ pub(super) fn progress_bar(files: &[PathBuf]) -> anyhow::Result<ProgressBar> {
 /// Returns how many faulty entries were skipped. Stops early once nobody takes the batches.
 fn read_batches(
     arguments: &Arguments<impl Matching>,
+    options: &SearchRequest,
     batches: mpsc::Sender<Batch>,
     progress: &ProgressBar,
 ) -> anyhow::Result<usize> {
@@ -254,6 +259,7 @@ fn read_batches(
         let entries = formats::read_queries(bytes_read.wrap_read(source), &path.to_string_lossy())?;
         let empty = Batch { file, ..Batch::default() };
         let mut read = Batches::new(entries, empty, arguments.batch_size.into());
+        read.misfits = Misfits::new(options);
         for batch in &mut read {
             match batch {
                 Ok(batch) => {
@@ -273,7 +279,8 @@ fn read_batches(
                 }
             }
         }
-        for warning in read.warnings() {
+        let misfits = read.misfits.warnings(&path.to_string_lossy(), options);
+        for warning in read.warnings().iter().map(ToString::to_string).chain(misfits) {
             progress.suspend(|| eprintln!("warning: {warning}"));
         }
     }

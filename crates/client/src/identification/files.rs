@@ -9,6 +9,7 @@ use std::sync::Arc;
 use api::{Coverage, QValues};
 use serde::Serialize;
 
+use super::reach::KeptDeposits;
 use super::searched::SearchedFile;
 use super::{Identification, State};
 use crate::printable;
@@ -32,9 +33,11 @@ pub struct FileCounts {
     /// What all its batches covered.
     #[serde(skip)]
     pub(super) coverage: Arc<Coverage>,
+    #[serde(skip)]
+    pub(super) kept: Arc<KeptDeposits>,
     /// Its spectra among the run's.
     #[serde(skip)]
-    places: Range<usize>,
+    pub(super) places: Range<usize>,
 }
 
 impl FileCounts {
@@ -55,6 +58,7 @@ impl FileCounts {
             least_margin: Some(identify::least_margin(winners)).filter(|it| it.is_finite()),
             protein_groups: None,
             coverage: coverage.clone(),
+            kept: Arc::default(),
             places,
         }
     }

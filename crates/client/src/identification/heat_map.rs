@@ -1,12 +1,13 @@
 //! The report's picture of samples by proteins. It is a table, so its text can be searched and read aloud.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::Path;
 
 use super::Identification;
 use super::markup::escape;
-use super::samples::{Group, State};
+use super::study::{Cell, State};
 
 const GROUPS_SHOWN: usize = 60;
 const FILES_SHOWN: usize = 200;
@@ -33,19 +34,23 @@ pub(super) const STYLE: &str = "<style>
 
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let (study, files) = (&run.study, &run.files[..run.files.len().min(FILES_SHOWN)]);
-    if study.groups.is_empty() {
+    if study.listed.is_empty() {
         return Ok(());
     }
-    let mut groups = Vec::from_iter(&study.groups);
+    let own = BTreeSet::from_iter((0..run.files.len()).flat_map(|file| study.own_groups(file)));
+    let mut groups = Vec::from_iter(study.listed.iter().map(Vec::as_slice).chain(own));
     groups.sort_by_cached_key(|group| {
         let cells = (0..run.files.len()).map(|file| study.cell(file, group));
-        (cells.clone().map(|it| it.0).min(), Reverse(cells.map(|it| it.1.spectra).sum::<usize>()))
+        (
+            cells.clone().map(|it| it.state).min(),
+            Reverse(cells.map(|it| it.claim.spectra).sum::<usize>()),
+        )
     });
     writeln!(
         out,
         r#"{STYLE}<h2>Samples by proteins</h2><p>{} of {} protein groups, in {} of {} files; samples.tsv has all. A number counts the spectra of specific peptides. {}
 <p class="key"><span class="detected1">7</span>detected <span class="candidate">1</span>candidate <span class="not_detected">&nbsp;</span>not detected
-<span class="not_searchable">&nbsp;</span>not searchable: no covered lab holds a specific peptide
+<span class="not_searchable">&nbsp;</span>not searchable: the search could not have found it
 <div class="heat"><table><thead><tr><th>"#,
         groups.len().min(GROUPS_SHOWN),
         groups.len(),
@@ -60,8 +65,8 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     }
     write!(out, "<tbody>")?;
     for group in groups.into_iter().take(GROUPS_SHOWN) {
-        write!(out, "\n<tr><th scope=\"row\">{}", escape(&label_of(group)))?;
-        for (state, claim) in (0..files.len()).map(|file| study.cell(file, group)) {
+        write!(out, "\n<tr><th scope=\"row\">{}", escape(&label_of(run, group)))?;
+        for Cell { state, claim, .. } in (0..files.len()).map(|file| study.cell(file, group)) {
             let (name, shade) = (state.as_str(), SHADES.partition_point(|&it| it <= claim.spectra));
             let (q_value, spectra) = (claim.q_value, claim.spectra);
             let title =
@@ -78,12 +83,13 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     writeln!(out, "</table></div>")
 }
 
-fn label_of(group: &Group) -> String {
-    let more = match group.accessions.len() - 1 {
+fn label_of(run: &Identification, group: &[u32]) -> String {
+    let more = match group.len() - 1 {
         0 => String::new(),
         more => format!(" (+{more})"),
     };
-    let whole = format!("{}{more} {}", group.accessions[0], group.description);
+    let (accession, description) = run.names_of(group[0]);
+    let whole = format!("{accession}{more} {description}");
     match whole.char_indices().nth(LETTERS_SHOWN) {
         Some((end, _)) => format!("{}…", &whole[..end]),
         None => whole,

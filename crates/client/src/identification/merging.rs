@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use api::{Coverage, SearchRequest};
 use serde_json::json;
 
+use super::reach::{Holding, unknown_for};
 use super::reference::{Reference, because};
 use super::saved::{self, Head, Location};
 use super::searched::SearchedFile;
@@ -37,12 +39,19 @@ struct Part {
 
 impl Identification {
     /// Each of `folders` has the results of one run. No lab is asked.
-    pub fn merge(folders: &[PathBuf], given: MergeOptions) -> io::Result<Identification> {
+    pub fn merge(folders: &[PathBuf], mut given: MergeOptions) -> io::Result<Identification> {
         let open = |fasta| ProteinFiles::open(fasta, given.background.as_deref());
-        let proteins = given.fasta.as_deref().map(open).transpose()?;
+        let mut proteins = given.fasta.as_deref().map(open).transpose()?;
         let (mut searched, mut parts) = (Searched::default(), Vec::new());
         for folder in folders {
             parts.push(Part::read(folder, &mut searched)?);
+        }
+        let with_background = parts.iter().find(|it| it.head.background.is_some());
+        if let Some(part) = with_background.filter(|_| given.background.is_none())
+            && let Some(files) = proteins.take()
+        {
+            refuse_other_proteins(files, part, &parts)?;
+            given.fasta = None;
         }
         let settings = settings_of(&parts, given)?;
         let (mut marks, mut names) = (Vec::new(), Vec::new());
@@ -56,6 +65,8 @@ impl Identification {
 
         let mut run = Identification::judge(settings, searched);
         run.marks = marks;
+        let saved = parts.iter().flat_map(|it| &it.head.files);
+        run.files.iter_mut().zip(saved).for_each(|(file, saved)| file.kept = saved.kept.clone());
         for (Part { folder, head, .. }, path) in parts.iter().zip(folders) {
             head.notes.iter().for_each(|it| run.note(format!("{folder}: {}", printable(it))));
             if path.join(Checkpoint::FILE_NAME).exists() {
@@ -64,16 +75,24 @@ impl Identification {
         }
         run.note_differences(&parts);
         run.add_variants(&mut parts);
-        let mut references = parts.into_iter().filter_map(|it| it.head.reference);
         let reference = match proteins {
             Some(files) => Some(Reference::read(files, run.sequences())?),
-            None => references.next(),
+            None => parts[0].head.reference.clone(),
         };
         if let Some(mut reference) = reference {
-            let hashes = reference.hashes.clone();
-            references.filter(|it| it.hashes == hashes).for_each(|it| reference.add(it));
+            let (alike, others): (Vec<_>, _) =
+                parts.into_iter().partition(|it| it.hashes() == Some(&reference.hashes));
+            // The proteins have chosen which shifts were searched, so no variant can be judged again.
+            if !others.is_empty() && run.variants.take().is_some() {
+                let others = list(&Vec::from_iter(others.into_iter().map(|it| it.folder)));
+                run.note(format!(
+                    "Variants are left out, because {others} had another --fasta or --background. \
+                     Search again with these."
+                ));
+            }
+            alike.into_iter().filter_map(|it| it.head.reference).for_each(|it| reference.add(it));
             run.infer_from(reference)?;
-            run.judge_samples();
+            run.judge_samples()?;
         }
         Ok(run)
     }
@@ -85,6 +104,10 @@ impl Identification {
             let mut ways = BTreeMap::<_, Vec<_>>::new();
             for (folder, coverage) in coverages() {
                 ways.entry(describe(lab, coverage)).or_default().push(folder.clone());
+            }
+            if ways.len() == 1 {
+                ways = ways_of_filter(lab, parts);
+                self.summary.uneven_coverage |= ways.len() > 1;
             }
             if ways.len() > 1 {
                 self.coverage_differences.insert(lab.clone(), ways);
@@ -143,6 +166,10 @@ impl Identification {
 }
 
 impl Part {
+    fn hashes(&self) -> Option<&(String, Option<String>)> {
+        self.head.reference.as_ref().map(|it| &it.hashes)
+    }
+
     fn read(folder: &Path, searched: &mut Searched) -> io::Result<Part> {
         let (path, first_file) = (folder.join(outputs::SAVED.name), searched.files.len());
         let cannot_use = because(format!("cannot use {}", path.display()));
@@ -162,6 +189,12 @@ impl Part {
         });
         let mut head = reading.map_err(cannot_use)?;
         searched.files.resize_with(first_file + head.files.len(), SearchedFile::default);
+        if head.request.filter.as_ref().is_some_and(|fields| !fields.is_empty()) {
+            mark_unknown_deposits(
+                &mut head,
+                &unknown_for(&std::path::absolute(folder)?.to_string_lossy()),
+            );
+        }
         for (file, number) in head.files.iter_mut().zip(first_file..) {
             searched.set_coverage(number, (*std::mem::take(&mut file.coverage)).clone());
         }
@@ -169,6 +202,50 @@ impl Part {
         searched.labs_with_nameless_hits.append(&mut head.labs_with_nameless_hits);
         Ok(Part { folder: printable(&folder.to_string_lossy()).into_owned(), head, first_file })
     }
+}
+
+/// Where a lab did not say which deposits the filter kept, the run is like no other.
+fn mark_unknown_deposits(head: &mut Head, unknown: &str) {
+    for file in &mut head.files {
+        for (lab, _) in file.coverage.covered.iter().filter(|it| *it.1 > 0) {
+            Arc::make_mut(&mut file.kept).entry(lab.clone()).or_insert_with(|| unknown.to_owned());
+        }
+    }
+    let marked = |it: Holding| Holding { kept: it.kept.or(Some(unknown.to_owned())), ..it };
+    for all in
+        head.reference.iter_mut().flat_map(|it| &mut it.holdings).flat_map(BTreeMap::values_mut)
+    {
+        *all = std::mem::take(all).into_iter().map(marked).collect();
+    }
+}
+
+/// Each set of the lab's deposits that the filter has kept, with the folders of those runs.
+fn ways_of_filter(lab: &str, parts: &[Part]) -> BTreeMap<String, Vec<String>> {
+    let mut ways = BTreeMap::<_, Vec<_>>::new();
+    for Part { folder, head, .. } in parts {
+        for kept in BTreeSet::from_iter(head.files.iter().filter_map(|it| it.kept.get(lab))) {
+            let way = format!("the deposits that --where kept ({})", printable(kept));
+            ways.entry(way).or_default().push(folder.clone());
+        }
+    }
+    ways
+}
+
+/// A merge that is given no background keeps that of the runs, of which `part` is one. They have
+/// saved it only as far as their own FASTA file needs it.
+fn refuse_other_proteins(given: ProteinFiles, part: &Part, parts: &[Part]) -> io::Result<()> {
+    let fasta = Reference::read(given, BTreeSet::new())?.hashes.0;
+    if parts
+        .iter()
+        .all(|it| it.hashes() == part.hashes() && it.hashes().is_some_and(|it| it.0 == fasta))
+    {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "the run in {} had a --background, without which its peptides would count for the proteins \
+         of --fasta; give the --background too",
+        part.folder
+    )))
 }
 
 fn settings_of(parts: &[Part], given: MergeOptions) -> io::Result<Settings> {

@@ -17,12 +17,14 @@ mod packed;
 mod pin;
 mod proteins;
 mod psm_utils;
+mod reach;
 mod reference;
 mod samples;
 mod saved;
 mod searched;
 mod settings;
 mod ssl;
+mod study;
 mod tables;
 mod writing;
 
@@ -44,10 +46,10 @@ pub use self::packed::Packed;
 use self::packed::{AcquisitionFields, WholeHit};
 use self::reference::Reference;
 pub use self::reference::{ProteinFiles, open_fasta};
-pub use self::samples::State;
-use self::samples::Study;
 pub use self::searched::Searched;
 pub use self::settings::Settings;
+pub use self::study::State;
+use self::study::Study;
 pub use self::writing::{Contents, Table};
 use crate::{RunSummary, VariantSearch};
 
@@ -63,7 +65,7 @@ pub struct Scan {
     /// That of its file.
     #[serde(with = "packed::FormatVariants")]
     pub format: formats::Format,
-    /// What mzTab calls it.
+    /// What mzTab calls it. Empty if its place in its file is not known.
     pub native_id: String,
     pub precursor_mz: f64,
     #[serde(with = "AcquisitionFields")]
@@ -82,6 +84,29 @@ impl Scan {
             precursor_mz: entry.spectrum.precursor_mz,
             acquisition: entry.acquisition,
         }
+    }
+
+    /// For a spectrum that was given apart from its file, at this `place` among others. If the file
+    /// has a `name`, only an `id` with a scan number tells where in it the spectrum is.
+    pub fn of_stray(
+        (file, name): (usize, Option<&str>),
+        place: u32,
+        id: &str,
+        precursor_mz: f64,
+    ) -> Scan {
+        let is_native = id
+            .split(' ')
+            .all(|it| it.split_once('=').is_some_and(|it| it.1.parse::<u64>().is_ok()));
+        let number = id.split(' ').find_map(|it| it.strip_prefix("scan=")?.parse().ok());
+        let number = number.filter(|_| is_native && name.is_some());
+        let native_id = match (name, number) {
+            (None, _) => format!("index={place}"),
+            (_, Some(_)) => id.to_owned(),
+            (_, None) => String::new(),
+        };
+        let format = if number.is_some() { formats::Format::MzMl } else { formats::Format::Mgf };
+        let (position, acquisition) = (place.into(), Acquisition::default());
+        Scan { file, place, position, number, format, native_id, precursor_mz, acquisition }
     }
 }
 
@@ -248,6 +273,19 @@ impl Identification {
     pub fn note(&mut self, warning: String) {
         self.notes.push(warning.clone());
         self.warnings.push(warning);
+    }
+
+    /// Warns if the files for other tools cannot say where some identified spectra are.
+    pub fn note_strays(&mut self) {
+        if let count @ 1.. =
+            self.identified().filter(|it| it.spectrum.scan.native_id.is_empty()).count()
+        {
+            self.note(format!(
+                "{count} identified spectra have no id such as `scan=7`, so their places in their \
+                 files are not known. results.ssl leaves them out, and results.mztab and results.mzid \
+                 do not point to them. Give the files themselves to get those."
+            ));
+        }
     }
 
     /// Takes in the labs that a later check for withdrawals lacked, each with its reason.

@@ -45,6 +45,10 @@ impl Identification {
         for sequence in self.variants.iter().flat_map(VariantSearch::sequences) {
             sequences.entry(sequence).or_default();
         }
+        if let Some((variants, holders)) = self.variants.as_mut().zip(reference.background.as_ref())
+        {
+            variants.found.iter_mut().for_each(|it| it.candidate.note_background(holders));
+        }
         self.proteins = Proteins::infer_from_files(&reference.excerpt, &sequences, &files)?;
         self.reference = Some(reference);
         self.warn_of_candidates(has_identified);
@@ -96,10 +100,14 @@ impl Identification {
         let (accepted, in_both) =
             (specific.len() + shared.len(), shared.iter().filter(is_found).count());
         if absent * 2 > accepted {
+            let (nor, give) = match self.settings.background {
+                Some(_) => (", nor in the background", "add all of them to the --background"),
+                None => ("", "give all of them with --background"),
+            };
             self.warnings.push(format!(
                 "{absent} of {accepted} accepted sequences are in no protein of the file given with \
-                 --fasta. Is it of the right organism? If the sample is mostly of another, its conserved \
-                 proteins can pass for these: give all of them with --background."
+                 --fasta{nor}. Is it of the right organism? If the sample is mostly of another, its \
+                 conserved proteins can pass for these: {give}."
             ));
         }
         if in_both > 0 {

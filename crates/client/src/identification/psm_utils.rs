@@ -25,6 +25,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     };
     let minutes =
         |row: &Row| row.scan.acquisition.retention_time_s.map_or(f64::NAN, |it| it / 60.0);
+    let is_confident = |row: &Row| !row.is_decoy && row.q_values.confident;
     let columns: &[TypedColumn<Row>] = &[
         ("peptidoform", Text(&peptidoform)),
         ("spectrum_id", Text(&|row| row.id.clone())),
@@ -44,6 +45,10 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         ("rescoring:matched_peaks", Whole(&|row| row.found.matched_peaks.into())),
         ("rescoring:absolute_ppm", Rounded(2, &|row| row.found.mass_error_ppm.abs())),
         ("rescoring:isotope_error", Whole(&|row| row.found.isotope_error.into())),
+        // By these a lab knows our tables, and leaves out a weak match that has a low q-value.
+        ("identified", Flag(&|row| !row.is_decoy && row.q_values.identified)),
+        ("confident", Flag(&is_confident)),
+        ("verdict", Plain(&|row| if is_confident(row) { "confident" } else { "weak" }.to_owned())),
     ];
     fill(&mut TsvSheet::new(out), (columns, &[]), pin::rows(run))
 }

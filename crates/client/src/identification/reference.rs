@@ -5,10 +5,11 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
-use api::Coverage;
 use flate2::bufread::MultiGzDecoder;
 use identify::Excerpt;
 use serde::{Deserialize, Serialize};
+
+use super::reach::Holding;
 
 /// The files of proteins, opened before the search so that a wrong name wastes no budget.
 pub struct ProteinFiles {
@@ -60,21 +61,6 @@ pub(super) struct Reference {
     /// By a protein's place in the FASTA file: labs that a look-up has found to hold a specific
     /// peptide of it. `None` if the proteins were not looked up.
     pub holdings: Option<BTreeMap<u32, BTreeSet<Holding>>>,
-}
-
-/// A lab had a peptide among so many of its deposits, of which so many were retired.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Holding {
-    pub lab: String,
-    pub deposits: u32,
-    pub retired: usize,
-}
-
-impl Holding {
-    pub fn is_within(&self, searched: &Coverage) -> bool {
-        searched.covered.get(&self.lab).is_some_and(|&deposits| deposits >= self.deposits)
-            && searched.retired_count(&self.lab) <= self.retired
-    }
 }
 
 impl Reference {

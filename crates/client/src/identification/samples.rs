@@ -1,116 +1,90 @@
 //! The table of samples by proteins.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 
-use identify::{Claim, Finding, Presence, sequence_of};
-use serde::Serialize;
+use identify::{Finding, Presence, sequence_of};
 
-use super::Identification;
-use super::reference::{Holding, Reference};
+use super::reach::{Holding, Reach};
+use super::reference::Reference;
+use super::study::{Cell, Obstacle, Study};
+use super::{FileCounts, Identification};
 use crate::printable;
 use crate::tables::Fill::{Number, Plain, Text, Whole};
 use crate::tables::{Sheet, TypedColumn, fill};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    Detected,
-    Candidate,
-    NotDetected,
-    NotSearchable,
-}
-
-impl State {
-    pub(super) fn as_str(self) -> &'static str {
-        match self {
-            State::Detected => "detected",
-            State::Candidate => "candidate",
-            State::NotDetected => "not_detected",
-            State::NotSearchable => "not_searchable",
-        }
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Study {
-    pub presence: Presence,
-    /// The run's groups, and then every other protein if the labs were asked about them all.
-    pub groups: Vec<Group>,
-}
-
-pub(super) struct Group {
-    /// That of its first protein in the FASTA file.
-    place: u32,
-    pub accessions: Vec<String>,
-    pub description: String,
-    /// For each file: whether a lab that it covered holds a specific peptide.
-    is_searchable: Vec<bool>,
-}
-
-impl Study {
-    pub fn cell(&self, file: usize, group: &Group) -> (State, Claim) {
-        let claim = self.presence.claim(file, group.place);
-        let state = match claim.finding {
-            finding if finding.is_detected() => State::Detected,
-            Finding::NoSpecificPeptide if group.is_searchable[file] => State::NotDetected,
-            Finding::NoSpecificPeptide => State::NotSearchable,
-            _ => State::Candidate,
-        };
-        (state, claim)
-    }
-
-    /// How many of the groups have each state in a file.
-    pub fn count_states(&self, file: usize) -> BTreeMap<State, usize> {
-        let all = [State::Detected, State::Candidate, State::NotDetected, State::NotSearchable];
-        let mut counts = BTreeMap::from(all.map(|it| (it, 0)));
-        self.groups.iter().for_each(|it| *counts.entry(self.cell(file, it).0).or_default() += 1);
-        counts
-    }
-}
-
 impl Identification {
-    /// Says of each protein group which files have it. Call it once the proteins are inferred.
-    pub fn judge_samples(&mut self) {
-        let Some(reference) = &self.reference else { return };
+    /// Says of each protein which files have it. Call it once the proteins are inferred.
+    pub fn judge_samples(&mut self) -> io::Result<()> {
+        let Some(reference) = &self.reference else { return Ok(()) };
         let Reference { excerpt, background, holdings, .. } = reference;
-        let proteins = (excerpt, &self.proteins);
         let presence =
-            Presence::judge(&self.samples, proteins, background.as_ref(), self.settings.fdr);
+            Presence::judge(&self.samples, excerpt, background.as_ref(), self.settings.fdr)?;
 
         let place_of = |protein: &usize| self.proteins.proteins[*protein].place;
         let mut listed = Vec::from_iter(
             self.proteins.groups.iter().map(|it| Vec::from_iter(it.proteins.iter().map(place_of))),
         );
-        let grouped = HashSet::<u32>::from_iter(listed.iter().flatten().copied());
-        let others =
-            excerpt.entries.keys().filter(|it| holdings.is_some() && !grouped.contains(it));
-        listed.extend(others.map(|&place| vec![place]));
+        let of_files = (0..self.files.len()).flat_map(|file| presence.groups(file));
+        listed.extend(of_files.map(<[u32]>::to_vec));
+        listed
+            .extend(excerpt.entries.keys().filter(|_| excerpt.is_whole).map(|&place| vec![place]));
+        let mut taken = HashSet::new();
+        listed.iter_mut().for_each(|proteins| proteins.retain(|&it| taken.insert(it)));
+        listed.retain(|it| !it.is_empty());
 
-        let mut held = holdings.clone().unwrap_or_default();
-        for (sequence, labs) in self.holdings_of_hits() {
-            let occurrences = self.proteins.occurrences.get(&sequence).into_iter().flatten();
-            for occurrence in occurrences.filter(|_| reference.is_specific(&sequence)) {
-                held.entry(place_of(&occurrence.protein)).or_default().extend(labs.iter().cloned());
+        let (of_hits, mut held) = (self.holdings_of_hits(), HashMap::<u32, Vec<&Holding>>::new());
+        held.extend(holdings.iter().flatten().map(|(place, all)| (*place, Vec::from_iter(all))));
+        for (sequence, all) in of_hits.iter().filter(|it| reference.is_specific(it.0)) {
+            for occurrence in self.proteins.occurrences.get(sequence).into_iter().flatten() {
+                held.entry(place_of(&occurrence.protein)).or_default().extend(all);
             }
         }
-        let group_of = |places: Vec<u32>| {
-            let names = |place| excerpt.entries[place].accession_and_description();
-            let labs = || places.iter().filter_map(|it| held.get(it)).flatten();
-            let is_searchable =
-                self.files.iter().map(|file| labs().any(|it| it.is_within(&file.coverage)));
-            Group {
-                place: places[0],
-                accessions: places.iter().map(|it| names(it).0.to_owned()).collect(),
-                description: names(&places[0]).1.to_owned(),
-                is_searchable: is_searchable.collect(),
-            }
+        let obstacle = |reach: &Reach, protein: u32| {
+            let own = || held.get(&protein).into_iter().flatten();
+            let obstacle = if own().any(|it| reach.could_match(it)) {
+                return None;
+            } else if excerpt.is_whole && holdings.is_none() {
+                Obstacle::NotLookedUp
+            } else if own().any(|it| reach.has_deposit_of(it)) {
+                Obstacle::OtherForms
+            } else {
+                Obstacle::Unheld
+            };
+            Some((protein, obstacle))
         };
-        self.study = Study { presence, groups: listed.into_iter().map(group_of).collect() };
+        let (reaches, of_files) = self.reaches();
+        let obstacles = reaches
+            .iter()
+            .map(|reach| taken.iter().filter_map(|&it| obstacle(reach, it)).collect());
+        let files = self.files.iter().map(|it| self.obstacle_of(it)).zip(of_files).collect();
+        self.study = Study { presence, listed, files, obstacles: obstacles.collect() };
         for (number, file) in self.files.iter_mut().enumerate() {
             file.protein_groups = Some(self.study.count_states(number));
         }
         self.warn_of_samples();
+        Ok(())
+    }
+
+    /// A file's own confident matches are its positive control. Without them, a wrong tolerance or
+    /// a label looks just like absence.
+    fn obstacle_of(&self, file: &FileCounts) -> Option<Obstacle> {
+        let spectra = file.places.clone().map(|place| self.record(place).0);
+        let (mut with_hits, mut unfit) = (0, 0);
+        for it in spectra.filter(|it| it.assessment.target.is_some()) {
+            let (how, verdict) = (&it.scan.acquisition, it.assessment.verdict);
+            with_hits += 1;
+            unfit += usize::from(identify::is_unfit(how, verdict, &self.settings.options));
+        }
+        (2 * unfit > with_hits)
+            .then_some(Obstacle::UnfitSpectra)
+            .or((file.confident_spectra == 0).then_some(Obstacle::NoConfidentMatch))
+    }
+
+    /// The accession and the description of the protein at this place of the FASTA file.
+    pub(super) fn names_of(&self, place: u32) -> (&str, &str) {
+        let entry = self.reference.as_ref().map(|it| &it.excerpt.entries[&place]);
+        entry.map(|it| it.accession_and_description()).unwrap_or_default()
     }
 
     /// The sequences of all best matches, believed or not, each with the labs that are known by that to hold it.
@@ -118,8 +92,10 @@ impl Identification {
         let mut all = HashMap::<_, BTreeSet<_>>::new();
         for psm in self.psms() {
             let Some(sequence) = sequence_of(&psm.target.peptide) else { continue };
-            let retired = self.files[psm.spectrum.scan.file].coverage.retired_count(&psm.hit.lab);
-            let holding = Holding { lab: psm.hit.lab, deposits: psm.hit.deposit, retired };
+            let (file, lab) = (&self.files[psm.spectrum.scan.file], psm.hit.lab);
+            let (retired, kept) = (file.coverage.retired_count(&lab), file.kept.get(&lab).cloned());
+            let form = Some(psm.target.peptide);
+            let holding = Holding { lab, deposits: psm.hit.deposit, retired, kept, form };
             all.entry(sequence).or_default().insert(holding);
         }
         all
@@ -131,31 +107,41 @@ impl Identification {
             self.warnings.push(format!(
                 "The files' protein groups, {} in all, are too few for an error rate of {fdr}. In \
                  samples.tsv a group is then `detected` only if it has two peptides of its own, and \
-                 beats every decoy.",
+                 beats every decoy of its file.",
                 presence.competing
             ));
         }
-        let unexplained = presence.findings().filter(|it| it.1 == Finding::NoBackground);
-        let files = BTreeSet::from_iter(unexplained.map(|it| it.0));
+        let is_unexplained = |&file: &usize| {
+            presence
+                .groups(file)
+                .any(|it| presence.claim(file, it).finding == Finding::NoBackground)
+        };
+        let files = Vec::from_iter((0..self.files.len()).filter(is_unexplained));
         if let Some(&first) = files.first() {
             let more = match files.len() - 1 {
                 0 => String::new(),
                 more => format!(" and {more} more files"),
             };
+            let (lack, give) = match self.settings.background {
+                Some(_) => {
+                    ("and the --background lack", "Add the other proteins to the background")
+                }
+                None => ("lacks", "Give the other proteins with --background"),
+            };
             self.warnings.push(format!(
-                "No protein is `detected` in {}{more}, because the FASTA file lacks most of the \
-                 confident peptides. Give the other proteins with --background.",
+                "No protein is `detected` in {}{more}, because the FASTA file {lack} most of the \
+                 confident peptides. {give}.",
                 printable(&self.files[first].file)
             ));
         }
     }
 
-    /// Which proteins the table has rows for, in a sentence, unless it has them for all.
+    /// What the table cannot say of the proteins that no hit is of, in a sentence.
     pub fn limit_of_samples(&self) -> Option<&'static str> {
         let reference = self.reference.as_ref().filter(|it| it.holdings.is_none())?;
         Some(if reference.excerpt.is_whole {
-            "The table of samples has only the groups that were found, because no merged run has \
-             looked up these proteins. For the others, give one run this --fasta and --background."
+            "A protein without a hit is `not_searchable`, because the labs were not asked what they \
+             hold. Search with --look-up-proteins to ask, which sends them the FASTA file's peptides."
         } else {
             "The table of samples has only the groups that were found, because the FASTA file has \
              over 10,000 proteins or 100,000 peptides."
@@ -166,40 +152,29 @@ impl Identification {
 pub(super) fn table(run: &Identification, sheet: &mut dyn Sheet) -> io::Result<()> {
     struct Row<'a> {
         file: usize,
-        group: &'a Group,
-        state: State,
-        claim: Claim,
+        proteins: &'a [u32],
+        cell: Cell,
     }
-    let reason = |finding| match finding {
-        Finding::WithinRate => "q_value",
-        Finding::TwoPeptides => "two_peptides",
-        Finding::Weak => "weak",
-        Finding::NoUniquePeptide => "no_unique_peptide",
-        Finding::NoBackground => "no_background",
-        Finding::NoSpecificPeptide => "",
-    };
+    let accessions = |row: &Row| Vec::from_iter(row.proteins.iter().map(|&it| run.names_of(it).0));
     let missing = |file: usize| run.files[file].coverage.wanted_but_missing().count();
     let missing = Vec::from_iter((0..run.files.len()).map(missing));
     let columns: &[TypedColumn<Row>] = &[
         ("file", Text(&|it| run.files[it.file].file.clone())),
-        ("proteins", Text(&|it| it.group.accessions.join(";"))),
-        ("state", Plain(&|it| it.state.as_str().to_owned())),
-        ("protein_q_value", Number(&|it| it.claim.q_value)),
-        ("reason", Plain(&|it| reason(it.claim.finding).to_owned())),
-        ("specific_peptides", Whole(&|it| it.claim.specific_peptides as i64)),
-        ("unique_peptides", Whole(&|it| it.claim.unique_peptides as i64)),
-        ("shared_peptides", Whole(&|it| it.claim.shared_peptides as i64)),
-        ("spectra", Whole(&|it| it.claim.spectra as i64)),
-        ("description", Text(&|it| it.group.description.clone())),
+        ("proteins", Text(&|it| accessions(it).join(";"))),
+        ("state", Plain(&|it| it.cell.state.as_str().to_owned())),
+        ("protein_q_value", Number(&|it| it.cell.claim.q_value)),
+        ("reason", Plain(&|it| it.cell.reason().to_owned())),
+        ("specific_peptides", Whole(&|it| it.cell.claim.specific_peptides as i64)),
+        ("unique_peptides", Whole(&|it| it.cell.claim.unique_peptides as i64)),
+        ("shared_peptides", Whole(&|it| it.cell.claim.shared_peptides as i64)),
+        ("spectra", Whole(&|it| it.cell.claim.spectra as i64)),
+        ("description", Text(&|it| run.names_of(it.proteins[0]).1.to_owned())),
         ("specificity", Plain(&|_| run.specificity().to_owned())),
         ("missing_lab_count", Whole(&|it| missing[it.file] as i64)),
         ("status", Plain(&|_| run.summary.status.as_str().to_owned())),
     ];
-    let rows = (0..run.files.len()).flat_map(|file| {
-        run.study.groups.iter().map(move |group| {
-            let (state, claim) = run.study.cell(file, group);
-            Row { file, group, state, claim }
-        })
+    let rows = (0..run.study.files.len()).flat_map(|file| {
+        run.study.rows(file).map(move |(proteins, cell)| Row { file, proteins, cell })
     });
     fill(sheet, (columns, &[]), rows)
 }

@@ -13,6 +13,7 @@ use flate2::{Compression, GzBuilder};
 use serde::{Deserialize, Serialize};
 
 use super::packed::WholeHit;
+use super::reach::KeptDeposits;
 use super::reference::Reference;
 use super::{AssessedScan, Identification, Marks, outputs};
 use crate::Variant;
@@ -43,6 +44,8 @@ pub(super) struct SavedFile {
     pub spectra: usize,
     pub coverage: Arc<Coverage>,
     pub marks: Marks,
+    #[serde(default)]
+    pub kept: Arc<KeptDeposits>,
 }
 
 /// A path as it was given, and from the root.
@@ -62,7 +65,13 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     for (number, (path, file)) in settings.files.iter().zip(&run.files).enumerate() {
         let (spectra, coverage) = (file.spectra, file.coverage.clone());
         let marks = run.marks.get(number).cloned().unwrap_or_default();
-        files.push(SavedFile { location: location(path)?, spectra, coverage, marks });
+        files.push(SavedFile {
+            location: location(path)?,
+            spectra,
+            coverage,
+            marks,
+            kept: file.kept.clone(),
+        });
     }
     let head = Head {
         format: FORMAT,

@@ -13,6 +13,8 @@ pub struct Settings {
     pub files: Vec<PathBuf>,
     pub fasta: Option<PathBuf>,
     pub background: Option<PathBuf>,
+    /// The labs may be sent the FASTA file's peptides, to learn which of them they hold.
+    pub looks_up_proteins: bool,
     pub fdr: f64,
     /// A request without spectra, and what it resolves to.
     pub request: SearchRequest,
@@ -36,7 +38,16 @@ impl Settings {
             return Err(Problem::bad_request("--fdr must lie between 0 and 1; 0.01 is 1%"));
         }
         let (options, locations) = (identify::search_options(&mut request)?, BTreeMap::new());
-        Ok(Settings { files, fasta: None, background: None, fdr, request, options, locations })
+        Ok(Settings {
+            files,
+            fasta: None,
+            background: None,
+            looks_up_proteins: false,
+            fdr,
+            request,
+            options,
+            locations,
+        })
     }
 
     /// The absolute path of one of the files.

@@ -15,7 +15,9 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         .iter()
         .map(|it| run.settings.location_of(it))
         .collect::<io::Result<Vec<_>>>()?;
-    for Psm { spectrum, target, .. } in run.identified() {
+    for Psm { spectrum, target, .. } in
+        run.identified().filter(|it| !it.spectrum.scan.native_id.is_empty())
+    {
         let Some(sequence) = with_masses(&target.peptide) else { continue };
         let (scan, q_value) = (&spectrum.scan, spectrum.q_values.q_value);
         let file = printable(&files[scan.file].to_string_lossy()).into_owned();

@@ -4,9 +4,11 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use ::files::{Access, Draft};
+use serde_json::json;
 
 use super::outputs::{self, Output};
 use super::{Identification, html, mzidentml, mztab, pin, psm_utils, samples, saved, ssl, tables};
+use crate::RunSummary;
 use crate::report::parquet_file::Parquet;
 use crate::tables::{Sheet, TsvSheet};
 
@@ -103,10 +105,23 @@ impl Identification {
             Writer::Parquet(table) => {
                 let mut sheet = Parquet::new()?;
                 self.fill(table, &mut sheet)?;
-                sheet.finish(&self.to_json(), out)
+                let mut described = self.to_json();
+                if table == Table::Variants {
+                    let RunSummary { status, coverage, .. } = self.summary_of_variants();
+                    (described["status"], described["coverage"]) = (json!(status), json!(coverage));
+                }
+                sheet.finish(&described, out)
             }
             Writer::Other(write) => write(self, out),
         }
+    }
+
+    /// A variant rests on both searches, so it lacks what either lacked.
+    fn summary_of_variants(&self) -> RunSummary {
+        let mut both = self.summary.clone();
+        let second = self.variants.iter().map(|it| &it.summary).filter(|it| it.spectra > 0);
+        second.for_each(|it| both.append(it.clone()));
+        both
     }
 
     /// A table for which the run had no input has its columns, and no rows.
@@ -118,7 +133,12 @@ impl Identification {
             Table::Samples => samples::table(self, sheet),
             Table::Variants => {
                 let (files, none) = (&self.settings.files, Default::default());
-                self.variants.as_ref().unwrap_or(&none).write(files, &self.proteins, sheet)
+                self.variants.as_ref().unwrap_or(&none).write(
+                    files,
+                    self.summary_of_variants().status,
+                    &self.proteins,
+                    sheet,
+                )
             }
         }
     }

@@ -2,7 +2,8 @@
 
 use std::io::{self, Write};
 
-use api::{DepositContexts, Sighting};
+use api::{DepositContexts, QuerySpectrum, Sighting};
+use spectra::{Peaks, Spectrum};
 
 use super::{Layout, Run, printable};
 use crate::{AnsweredBatch, describe_context_of};
@@ -20,6 +21,11 @@ impl Layout for Table {
             let id = printable(&query.id);
             writeln!(out, "{file}{id}   (m/z {:.4}, charge {charge})", query.precursor_mz)?;
             if run.options.is_for_sightings() {
+                let least = run.options.min_matched_peaks.unwrap_or(0);
+                if result.sightings.is_empty() && scored_peaks(query) < least {
+                    writeln!(out, "  it has too few peaks for a sighting\n")?;
+                    continue;
+                }
                 write_sightings(&result.sightings, &batch.answer.deposits, out)?;
                 continue;
             }
@@ -64,6 +70,11 @@ impl Layout for Table {
         }
         write!(out, "{}", run.summary)
     }
+}
+
+fn scored_peaks(QuerySpectrum { precursor_mz, mz, intensity, .. }: &QuerySpectrum) -> i64 {
+    let (precursor_mz, mz, intensity) = (*precursor_mz, mz.clone(), intensity.clone());
+    Peaks::prepare(&Spectrum { precursor_mz, charge: None, mz, intensity }).len() as i64
 }
 
 fn write_sightings(

@@ -4,6 +4,7 @@ use api::QuerySpectrum;
 use formats::{Problem, QueryReader};
 
 use super::Batch;
+use crate::Misfits;
 
 /// After a problem it goes on as far as the reader does, and no spectrum is lost by that.
 pub struct Batches<'a> {
@@ -11,12 +12,14 @@ pub struct Batches<'a> {
     size: usize,
     empty: Batch,
     filling: Batch,
+    /// Among the spectra so far.
+    pub misfits: Misfits,
 }
 
 impl<'a> Batches<'a> {
     /// Each batch begins as a copy of `empty`, and gets up to `size` spectra.
     pub fn new(entries: QueryReader<'a>, empty: Batch, size: usize) -> Self {
-        Batches { entries, size, filling: empty.clone(), empty }
+        Batches { entries, size, filling: empty.clone(), empty, misfits: Misfits::default() }
     }
 
     /// As [`QueryReader::warnings`].
@@ -36,6 +39,7 @@ impl Iterator for Batches<'_> {
                 None if self.filling.spectra.is_empty() => return None,
                 None => break,
             };
+            self.misfits.note(&named.acquisition, &named.spectrum);
             let spectrum = QuerySpectrum::new(named.id, named.spectrum);
             self.filling.push(named.index, named.native_id, spectrum);
         }

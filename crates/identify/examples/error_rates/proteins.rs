@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use api::Winner;
 use rand::prelude::*;
-use spectramesh_identify::{
-    Excerpt, Finding, Presence, Proteins, Sample, pooled_q_values, sequence_of,
-};
+use spectramesh_identify::{Excerpt, Finding, Presence, Sample, sequence_of};
 
 const PEPTIDES_OF_A_PROTEIN: usize = 20;
 /// How many of the samples' peptides a true protein has, on average. The more it has, the fewer true
@@ -28,14 +26,14 @@ pub fn report<'a>(runs: &[Run], held: impl Iterator<Item = &'a str>, seed: u64) 
     present.shuffle(random);
     absent.shuffle(random);
     println!("seed,files,depth,proteins,rule,detected,false,foreign");
-    let judged = judge(runs);
+    let samples = Vec::from_iter(runs.iter().map(|it| Sample::of(&it.0)));
     for depth in DEPTHS {
         let proteins = proteins_of(present.clone(), absent.clone(), depth, random);
         // A pathogen's file has few of the proteins. The counts are then sums over all such files.
         for size in [proteins.len(), 300] {
             let mut counts =
                 BTreeMap::from(["q_value", "two_peptides", "candidate"].map(|it| (it, [0; 3])));
-            proteins.chunks(size).for_each(|some| count(runs, &judged, some, &mut counts));
+            proteins.chunks(size).for_each(|some| count(runs, &samples, some, &mut counts));
             for (rule, [detected, wrong, foreign]) in counts {
                 println!(
                     "{seed},{},{depth},{size},{rule},{detected},{wrong},{foreign}",
@@ -68,20 +66,23 @@ fn proteins_of(
 
 fn count(
     runs: &[Run],
-    (all, samples): &(BTreeMap<String, bool>, Vec<Sample>),
+    samples: &[Sample],
     proteins: &[Vec<String>],
     counts: &mut BTreeMap<&str, [usize; 3]>,
 ) {
-    let listed = proteins.iter().flatten().filter_map(|it| Some((it.clone(), *all.get(it)?)));
-    let sequences = BTreeMap::from_iter(listed);
     let fasta = String::from_iter(proteins.iter().map(|it| format!(">P\n{}\n", it.join("*"))));
-    let excerpt = Excerpt::read(fasta.as_bytes(), all.keys()).expect("it is a FASTA file");
-    let inferred = Proteins::infer_from_files(&excerpt, &sequences, &[]).expect("it is small");
-    let presence = Presence::judge(samples, (&excerpt, &inferred), Some(&HashMap::new()), FDR);
+    let sequences = samples.iter().flat_map(Sample::sequences);
+    let excerpt = Excerpt::read(fasta.as_bytes(), BTreeSet::from_iter(sequences))
+        .expect("it is a FASTA file");
+    // The samples' other proteins are the background, or else too little of them would be explained.
+    let own = BTreeSet::from_iter(proteins.iter().flatten());
+    let others = samples.iter().flat_map(Sample::sequences).filter(|it| !own.contains(it));
+    let background = HashMap::from_iter(others.map(|it| (it.clone(), String::new())));
+    let presence = Presence::judge(samples, &excerpt, Some(&background), FDR).expect("it is small");
     for (peptides, place) in proteins.iter().zip(0..) {
         let is_in = |run: &Run| peptides.iter().any(|it| run.1.contains(it));
         for (number, run) in runs.iter().enumerate() {
-            let rule = match presence.claim(number, place).finding {
+            let rule = match presence.claim(number, &[place]).finding {
                 Finding::WithinRate => "q_value",
                 Finding::TwoPeptides => "two_peptides",
                 Finding::NoSpecificPeptide => continue,
@@ -92,18 +93,4 @@ fn count(
             own.iter_mut().zip(marks).for_each(|(count, mark)| *count += usize::from(mark));
         }
     }
-}
-
-/// The sequences that count, each with whether it is identified, and the samples.
-fn judge(runs: &[Run]) -> (BTreeMap<String, bool>, Vec<Sample>) {
-    let files = Vec::from_iter(runs.iter().map(|it| &it.0[..]));
-    let samples = Vec::from_iter(files.iter().map(|it| Sample::of(it)));
-    let mut sequences = BTreeMap::from_iter(
-        samples.iter().flat_map(Sample::sequences).map(|it| (it.clone(), false)),
-    );
-    for (winner, values) in files.iter().copied().flatten().zip(pooled_q_values(&files, FDR)) {
-        sequences
-            .extend(sequence_of(&winner.peptide).filter(|_| values.identified).zip(Some(true)));
-    }
-    (sequences, samples)
 }

@@ -12,6 +12,8 @@ mod placing;
 mod refutation;
 mod sides;
 
+use std::collections::HashMap;
+
 use api::{Hit, Problem, QuerySpectrum, SearchRequest, SpectrumResult};
 use formats::Composition;
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,7 @@ pub use self::parents::Parents;
 use self::placing::is_decided;
 use self::refutation::is_refuted;
 use crate::evidence::to_millionths;
+use crate::sequence_of;
 use crate::{ions, peptide_key};
 
 const MAX_SHIFT: f64 = 250.0;
@@ -63,6 +66,18 @@ pub struct Candidate {
     /// A lab's peptide that does so, perhaps at another charge.
     pub held_peptide: Option<String>,
     pub is_confident: bool,
+    /// The first protein of the background that has the library's peptide.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub background: Option<String>,
+}
+
+impl Candidate {
+    /// `holders` are as [`crate::background_holders`] gives them. A variant of the host's peptide may
+    /// be the host's own, so it says nothing of the FASTA file's proteins.
+    pub fn note_background(&mut self, holders: &HashMap<String, String>) {
+        self.background = sequence_of(&self.hit.peptide).and_then(|it| holders.get(&it)).cloned();
+        self.is_confident &= self.background.is_none();
+    }
 }
 
 /// The options for searching a [`ShiftTrial`]'s spectra, given those of the identification.
@@ -154,6 +169,7 @@ impl ShiftTrial {
         let (site, delta_mass) =
             changes.first().map_or((fit.site, fit.shift), |it| (it.0, it.1.mass));
         Some(Candidate {
+            background: None,
             hit: (*hit).clone(),
             delta_mass,
             site: site + 1,

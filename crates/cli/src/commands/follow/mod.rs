@@ -16,7 +16,7 @@ use api::{
     Coverage, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest,
     Status, Verdict,
 };
-use client::{Gateways, printable};
+use client::{Gateways, Misfits, printable};
 use identify::DECOY_SHIFT;
 use serde::Serialize;
 use serde_json::json;
@@ -132,27 +132,33 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let options = options.map_err(|problem| anyhow!(problem.detail))?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
-    let subject = match arguments.proteins.digest()? {
-        Some(proteins) => Subject::Proteins(Sequences::of(proteins, &credentials.urls)),
-        None if arguments.sightings => {
-            let terms = (&credentials.urls, &options, request.min_matched_peaks);
-            Subject::Sightings(sightings::batches_of(read_spectra(file)?, &terms)?)
-        }
-        None => Subject::Spectra(
-            (read_batches(file)?.into_iter())
-                .map(|spectra| {
-                    (digest(&(&credentials.urls, &options, DECOY_SHIFT, &spectra)), spectra)
-                })
-                .collect(),
-        ),
+    let proteins = arguments.proteins.digest()?;
+    let spectra = match &proteins {
+        Some(_) => Vec::new(),
+        None => read_spectra(file, &request)?,
     };
     let ending = if arguments.sightings { "follow-sightings.json" } else { "follow.json" };
     let state_path = arguments.state.clone().unwrap_or_else(|| file.with_added_extension(ending));
     let _lock = State::lock(&state_path)?;
     let mut state = State::load(&state_path)?;
-    let subject = match subject {
-        Subject::Sightings(batches) => Subject::Sightings(sightings::regroup(batches, &state)),
-        other => other,
+    if !state.turn_to(&credentials) {
+        warn(
+            "This file was followed before with other gateways and another token, so this is taken for another mesh. All that it has is printed.",
+        );
+    }
+    let urls = &state.mesh.urls;
+    let subject = match proteins {
+        Some(proteins) => Subject::Proteins(Sequences::of(proteins, urls)),
+        None if arguments.sightings => {
+            let batches =
+                sightings::batches_of(spectra, &(urls, &options, request.min_matched_peaks))?;
+            Subject::Sightings(sightings::regroup(batches, &state))
+        }
+        None => Subject::Spectra(
+            (batches_of(spectra)?.into_iter())
+                .map(|spectra| (digest(&(urls, &options, DECOY_SHIFT, &spectra)), spectra))
+                .collect(),
+        ),
     };
     state.set_batches(subject.outlines());
     state.save(&state_path)?;
@@ -191,20 +197,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn read_spectra(path: &Path) -> anyhow::Result<Vec<QuerySpectrum>> {
+fn read_spectra(path: &Path, request: &SearchRequest) -> anyhow::Result<Vec<QuerySpectrum>> {
     let mut entries = formats::read_queries(formats::open(path)?, &path.to_string_lossy())?;
-    let mut spectra = Vec::new();
+    let (mut spectra, mut misfits) = (Vec::new(), Misfits::new(request));
     for entry in &mut entries {
         let entry = entry?;
+        misfits.note(&entry.acquisition, &entry.spectrum);
         let id = &entry.id[..entry.id.floor_char_boundary(api::MAX_ID_BYTES)];
         spectra.push(QuerySpectrum::new(id, entry.spectrum));
     }
     entries.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    misfits
+        .warnings(&path.to_string_lossy(), request)
+        .iter()
+        .for_each(|it| eprintln!("warning: {it}"));
     Ok(spectra)
 }
 
-fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
-    let mut spectra = read_spectra(path)?;
+fn batches_of(mut spectra: Vec<QuerySpectrum>) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
     for QuerySpectrum { id, .. } in spectra.extract_if(.., |it| it.charge.is_none()) {
         eprintln!("warning: {} has no charge, so no match of it can be confident.", printable(&id));
     }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::ops::RangeInclusive;
 
 use anyhow::ensure;
 use api::{Coverage, MAX_BATCH_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest, Sighting};
 use client::printable;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::state::State;
@@ -14,6 +15,31 @@ use super::{Follower, digest, digest_without_place};
 
 /// Spectra, each with a digest of it and of all that its answer depends on.
 pub type Batch = Vec<(String, QuerySpectrum)>;
+
+/// The deposits of one lab in which the printed sightings of one spectrum were.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sighted {
+    /// A row names only its best deposit, so one that counts several may have any that was new then.
+    deposits: Vec<RangeInclusive<u32>>,
+    /// Those of them that a row has named as retired.
+    gone: BTreeSet<u32>,
+}
+
+impl Sighted {
+    /// Takes in a `row` about the deposits `after` a count, and gives the retired ones that it may
+    /// replace, as when a run gets its labels later.
+    fn note(&mut self, row: &Sighting, after: u32, coverage: &Coverage) -> Vec<u32> {
+        let retired = coverage.retired.get(&row.lab).into_iter().flatten().copied();
+        let replaced = retired
+            .filter(|it| self.deposits.iter().any(|own| own.contains(it)) && self.gone.insert(*it));
+        let replaced = replaced.collect();
+        self.deposits.push(match coverage.covered.get(&row.lab) {
+            Some(&last) if row.deposits > 1 => after + 1..=last,
+            _ => row.best.deposit..=row.best.deposit,
+        });
+        replaced
+    }
+}
 
 /// Batches with their keys, as for a first round. `terms` are the mesh and the options.
 pub fn batches_of(
@@ -62,14 +88,23 @@ impl Follower {
                     .search(&SearchRequest { spectra, after: Some(after), ..options.clone() })
                     .await
             };
-            let answer = self.ask_about_new_deposits(key, ask, |answer| &answer.coverage).await?;
-            for result in &answer.results {
+            let mut answer =
+                self.ask_about_new_deposits(key, ask, |answer| &answer.coverage).await?;
+            let rows = answer.results.iter().flat_map(|it| &it.sightings);
+            let labs = BTreeSet::from_iter(rows.map(|it| it.lab.as_str()));
+            gateways.list_retired(&mut answer.coverage, |lab| labs.contains(lab)).await?;
+            for ((name, _), result) in batch.iter().zip(&answer.results) {
                 for row in &result.sightings {
-                    writeln!(
-                        std::io::stdout(),
-                        "{}",
-                        printable(&self.line_of(&result.id, row, &answer))
-                    )?;
+                    let progress = self.state.batches.entry(key.clone()).or_default();
+                    let after = progress.searched.get(&row.lab).copied().unwrap_or(0);
+                    let sighted = progress.sighted.entry(name.clone()).or_default();
+                    let replaced = sighted.entry(row.lab.clone()).or_default().note(
+                        row,
+                        after,
+                        &answer.coverage,
+                    );
+                    let line = self.line_of(&result.id, row, &replaced, &answer);
+                    writeln!(std::io::stdout(), "{}", printable(&line))?;
                 }
             }
             if self.note_covered(key, answer.coverage, &mut lacked) {
@@ -79,12 +114,15 @@ impl Follower {
         Ok(lacked)
     }
 
-    fn line_of(&self, id: &str, row: &Sighting, answer: &SearchAnswer) -> String {
+    fn line_of(&self, id: &str, row: &Sighting, replaced: &[u32], answer: &SearchAnswer) -> String {
         let contact = answer.contacts.get(&row.lab);
         if self.prints_json {
             let mut line = json!(row);
             (line["id"], line["contact"]) = (json!(id), json!(contact));
             line["context"] = json!(client::context_of(row, &answer.deposits));
+            if !replaced.is_empty() {
+                line["may_replace"] = json!(replaced);
+            }
             return line.to_string();
         }
         let Sighting { lab, score, spectra, deposits, best, .. } = row;
@@ -93,9 +131,13 @@ impl Follower {
             client::describe_context_of(row, &answer.deposits).map(|it| format!(" ({it})"));
         let contact = contact.map(|contact| format!(", contact {contact}"));
         let [context, contact] = [context, contact].map(Option::unwrap_or_default);
+        let replaced =
+            String::from_iter(replaced.iter().map(|it| {
+                format!("; it may replace the retired deposit {it}, and so be no new run")
+            }));
         format!(
             "{id}: seen at {lab}, spectra: {spectra}, deposits: {deposits}, best: {peptide} with score \
-             {score:.2} in deposit {}{context}{contact}",
+             {score:.2} in deposit {}{context}{contact}{replaced}",
             best.deposit
         )
     }

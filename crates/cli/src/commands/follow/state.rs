@@ -7,7 +7,10 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Coverage, DepositContexts, Hit, SearchAnswer, SearchRequest, SpectrumResult};
+use client::Credentials;
 use serde::{Deserialize, Serialize};
+
+use super::sightings::Sighted;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
@@ -22,6 +25,20 @@ pub struct State {
     pub contacts: BTreeMap<String, String>,
     #[serde(default)]
     pub contexts: DepositContexts,
+    /// The mesh that all this is about. 0.5.0 did not save it.
+    #[serde(default)]
+    pub mesh: Mesh,
+    /// What is remembered of the other meshes in which the same file was followed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    elsewhere: Vec<State>,
+}
+
+/// A mesh has no name, so it is known by any gateway or token with which it was followed before.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Mesh {
+    /// As they were first given. The batches' keys are made with them.
+    pub urls: Vec<String>,
+    signs: BTreeSet<String>,
 }
 
 /// Invariant: `hits` are those of one search of all the deposits in `searched`. A new hit is
@@ -41,6 +58,13 @@ pub struct Progress {
     /// Likewise, a digest of the peaks. By it the rivals follow a spectrum into another batch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub queries: Vec<String>,
+    /// The labs that have not answered since the batch was started again. A hit that is gone may have
+    /// hidden the same peptide at one of them, so it stays a rival meanwhile.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    awaited: BTreeSet<String>,
+    /// For sightings: by a spectrum's digest and then by lab, where the printed ones were.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sighted: BTreeMap<String, BTreeMap<String, Sighted>>,
 }
 
 impl State {
@@ -70,12 +94,33 @@ impl State {
         })
     }
 
+    /// Turns to what is remembered of the mesh of these `credentials`. False if that is nothing,
+    /// though the state knows another mesh.
+    pub fn turn_to(&mut self, Credentials { urls, token, .. }: &Credentials) -> bool {
+        let caller =
+            blake3::Hash::from(blake3::derive_key("spectramesh follow caller", token.as_bytes()));
+        let signs = urls.iter().map(|it| it.trim_end_matches('/').to_owned());
+        let signs = BTreeSet::from_iter(signs.chain([caller.to_string()]));
+        let mut all = std::mem::take(&mut self.elsewhere);
+        all.insert(0, std::mem::take(self));
+        let is_it = |it: &State| it.mesh.signs.is_empty() || !it.mesh.signs.is_disjoint(&signs);
+        let known = all.iter().position(is_it);
+        *self = known.map(|at| all.remove(at)).unwrap_or_default();
+        self.elsewhere = all;
+        if self.mesh.urls.is_empty() {
+            self.mesh.urls.clone_from(urls);
+        }
+        self.mesh.signs.extend(signs);
+        known.is_some()
+    }
+
     /// Keeps only these batches, each of which is a key with the digests of its queries. All are judged
     /// again if any is forgotten, and the hits of that one stay with their queries as rivals.
     pub fn set_batches(&mut self, wanted: BTreeMap<String, Vec<String>>) {
-        let mut rivals = BTreeMap::<_, Vec<_>>::new();
+        let (mut rivals, mut awaited) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (_, mut gone) in self.batches.extract_if(.., |key, _| !wanted.contains_key(key)) {
             gone.start_again();
+            awaited.append(&mut gone.awaited);
             for (query, hits) in gone.queries.into_iter().zip(gone.rivals) {
                 let known = rivals.entry(query).or_default();
                 known.retain(|hit| !hits.contains(hit));
@@ -87,6 +132,7 @@ impl State {
             let of_query = |query| rivals.get(query).cloned().unwrap_or_default();
             let new = || Progress {
                 rivals: queries.iter().map(of_query).collect(),
+                awaited: awaited.clone(),
                 ..Progress::default()
             };
             let progress = self.batches.entry(key).or_insert_with(new);
@@ -158,7 +204,7 @@ impl Progress {
 
     /// All deposits are to be searched again. Until a lab answers, its hits stay as rivals.
     pub fn start_again(&mut self) {
-        self.searched.clear();
+        self.awaited.extend(std::mem::take(&mut self.searched).into_keys());
         self.rivals.resize(self.rivals.len().max(self.hits.len()), Vec::new());
         for (rivals, hits) in self.rivals.iter_mut().zip(std::mem::take(&mut self.hits)) {
             rivals.extend(hits);
@@ -167,8 +213,15 @@ impl Progress {
 
     /// Drops the rivals that an answer with this coverage replaces or ends, and says if there were any.
     pub fn drop_settled_rivals(&mut self, coverage: &Coverage) -> bool {
-        let is_settled =
-            |hit: &Hit| coverage.covered.contains_key(&hit.lab) || is_lost(hit, coverage);
+        self.awaited.retain(|lab| {
+            !(coverage.covered.contains_key(lab)
+                || coverage.has_taken_out(lab)
+                || coverage.denies_access(lab))
+        });
+        let is_settled = |hit: &Hit| match is_lost(hit, coverage) {
+            true => self.awaited.is_empty(),
+            false => coverage.covered.contains_key(&hit.lab),
+        };
         let has_any = self.rivals.iter().flatten().any(is_settled);
         self.rivals.iter_mut().for_each(|rivals| rivals.retain(|hit| !is_settled(hit)));
         if self.rivals.iter().all(Vec::is_empty) {
@@ -182,7 +235,7 @@ impl Progress {
     }
 
     pub fn labs_with_hits(&self) -> BTreeSet<&str> {
-        self.hits.iter().flatten().map(|hit| hit.lab.as_str()).collect()
+        self.hits.iter().chain(&self.rivals).flatten().map(|hit| hit.lab.as_str()).collect()
     }
 
     pub fn is_behind(&self, coverage: &Coverage) -> bool {

@@ -33,8 +33,10 @@ pub fn forget_corrected(
 }
 
 pub fn note_doubts(request: &SearchRequest, checkpoint: &Checkpoint, run: &mut Identification) {
-    let mut labs = checkpoint.filter().labs_in_doubt().filter(|_| has_filter(request));
-    if let Some(first) = labs.next() {
+    let labs = checkpoint.filter().labs_in_doubt().filter(|_| has_filter(request));
+    let labs = Vec::from_iter(labs.cloned());
+    run.note_filter(checkpoint.filter(), &labs);
+    if let Some(first) = labs.first() {
         run.summary.uneven_coverage = true;
         run.note(format!(
             "Some labs, such as {first}, could not say whether a context was corrected before the run \

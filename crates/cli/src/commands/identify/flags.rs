@@ -17,7 +17,8 @@ use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
 /// A merge would ignore them.
-const FLAGS_OF_A_SEARCH: [&str; 14] = [
+const FLAGS_OF_A_SEARCH: [&str; 15] = [
+    "look_up_proteins",
     "variants",
     "skip_invalid",
     "restart",
@@ -52,6 +53,12 @@ pub struct Arguments {
     /// The other proteins that the sample can have, such as the host's. A peptide that they have too counts for no protein of --fasta.
     #[arg(long, value_name = "FILE", requires = "fasta")]
     pub(super) background: Option<PathBuf>,
+    /// Send the labs the peptides of --fasta, to tell `not_detected` from `not_searchable` for a protein without a hit.
+    // It gives such a protein a negative result. It is off because the labs then learn the sequences,
+    // and each costs a spectrum of the budget. Turn it on for proteins that are no secret. See
+    // journal/a-samples-own-evidence.md.
+    #[arg(long, requires = "fasta")]
+    pub(super) look_up_proteins: bool,
     /// Also look for peptides that differ from a library's by one substitution or modification.
     // It found about 180 of 248 planted variants, which a plain search cannot find. It is off because
     // it needs a FASTA file, takes up to three more spectra of the budget for each, and gives no error
@@ -124,6 +131,7 @@ impl Arguments {
         let mut settings =
             Settings::new(self.files.clone(), request, fdr).map_err(|it| anyhow!(it.detail))?;
         (settings.fasta, settings.background) = (self.fasta.clone(), self.background.clone());
+        settings.looks_up_proteins = self.look_up_proteins;
         Ok(settings)
     }
 

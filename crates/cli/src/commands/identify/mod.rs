@@ -202,10 +202,11 @@ fn identify_into_folder(
     if let Some(GivenProteins { files, .. }) = proteins {
         run.infer_proteins(files)?;
         let gateways = Gateways::new(credentials.clone())?;
-        are_all_looked_up =
-            unless_interrupted(async { Ok(gateways.find_holdings(&mut run).await?) })
-                .context("cannot look up the proteins")?;
-        run.judge_samples();
+        are_all_looked_up = unless_interrupted(async {
+            Ok(gateways.find_holdings(&mut run, checkpoint.filter()).await?)
+        })
+        .context("cannot look up the proteins")?;
+        run.judge_samples()?;
     }
     run.write(folder, arguments.parquet).with_context(cannot_write)?;
     if let Some(earlier) = earlier {
