@@ -36,6 +36,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lookups.md](lookups.md) | Counting a peptide without trusting its mass, and following new deposits |
 | [public-libraries.md](public-libraries.md) | Reading dlib, elib and MassIVE-KB, and writing for other tools |
 | [variants.md](variants.md) | How standard searches find a peptide with one substitution |
+| [a-samples-own-evidence.md](a-samples-own-evidence.md) | Protein groups for each file, and when a negative result may be given |
 | [samples-by-proteins.md](samples-by-proteins.md) | An error rate for proteins that decoys alone understate, merging runs, and asking for the budget |
 | [speed-of-studies.md](speed-of-studies.md) | The search for variants and Python's tables, each several times cheaper |
 | [typed-tables.md](typed-tables.md) | One list of columns for TSV, Parquet and Python |
