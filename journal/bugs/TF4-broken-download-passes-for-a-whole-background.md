@@ -11,7 +11,7 @@ Found in 0.5.0 by the tester of the clients.
 
 ## Fix
 
-`read_fasta` refuses a line that has the punctuation of a header or of markup, or words of uneven length with small letters. It quotes the line. GenBank's numbered blocks and masked residues still pass.
+`read_fasta` refuses a line that has the punctuation of a header or of markup, or words with small letters that are no blocks of ten. It quotes the line. GenBank's numbered blocks and masked residues still pass.
 
 ## Tests
 

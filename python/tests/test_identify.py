@@ -240,6 +240,17 @@ def test_the_package_finds_the_same_variants_as_the_command(study, tmp_path):
     assert found.to_pandas().sort_values("id")[columns].to_dict("list") == table[columns].to_dict("list")
 
 
+def test_the_packages_variants_of_a_table_name_the_background(study, tmp_path):
+    mesh, folder, psms = study
+    chance, held = random.Random(2), list(psms[psms.identified].peptide[:30])
+    run = [it[:5] + "W" + it[6:] for it in held[:20]] + held[20:]
+    table = pandas.DataFrame([measured(it, chance) | {"charge": 2, "id": own, "file": "ab"[n % 2]} for n, (it, own) in enumerate(zip(run, held))])
+    (host := tmp_path / "host.fasta").write_text(f">HOST\n{''.join(held[:10])}\n")
+    found = spectramesh.Client.from_mesh(mesh.folder).variants(table, folder / "proteins.fasta", background=host, deadline_ms=PATIENT)
+    assert {it.id: (it.peptide, it.background) for it in found} == {it: (it, "HOST" if it in held[:10] else None) for it in held[:20]}
+    assert {it.background for it in found if it.confident} == {None}
+
+
 def test_variants_take_only_the_tolerances_of_an_earlier_search(study):
     mesh, folder, psms = study
     chance, client = random.Random(2), spectramesh.Client.from_mesh(mesh.folder)

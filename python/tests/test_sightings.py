@@ -95,6 +95,13 @@ def test_python_gives_the_rows_of_the_command(seen, queries):
         client.seen(queries, min_score=0.1)
 
 
+def test_python_warns_of_a_spectrum_that_can_have_no_sighting(seen, queries):
+    whole = spectrum_of(FIRST, "query")
+    for spectra in (queries, [whole | {"mz": whole["mz"][:5], "intensity": whole["intensity"][:5]}]):
+        with pytest.warns(UserWarning, match="1 of . spectra have fewer than 6 peaks.*`min_matched_peaks`"):
+            Client.from_mesh(seen.folder).seen(spectra)
+
+
 def test_the_page_shows_and_saves_the_table_of_the_command(seen, queries, browser, tmp_path):
     page, faults = browser.new_page(), []
     page.on("pageerror", lambda error: faults.append(error))
@@ -102,6 +109,7 @@ def test_the_page_shows_and_saves_the_table_of_the_command(seen, queries, browse
     page.set_input_files("#file", queries)
     page.click("#see-all")
     expect(page.locator("#sightings")).to_contain_text("1 of 3 spectra were seen, at 2 labs. Complete: 3 of 3 labs.")
+    expect(page.locator("#sightings")).to_contain_text("1 of 3 spectra have fewer than 6 peaks")
     expect(page.locator("#sightings tbody tr").first).to_contain_text(f"32{MONTH}1.00{FIRST}")
     with page.expect_download() as saved:
         page.click("#download-sightings")

@@ -5,6 +5,7 @@ use std::io::{self, BufRead};
 /// How a translation marks a stop codon.
 pub(crate) const STOP: u8 = b'*';
 const LETTERS_QUOTED: usize = 80;
+const BLOCK: usize = 10;
 
 /// Gives each header, and the residues in capitals with their stops.
 pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
@@ -62,7 +63,7 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
 }
 
 /// Whether a line is a message or the rest of a header. Residues may be in either case, and have
-/// stops, gaps, numbers, and spaces between blocks of one length, as in GenBank.
+/// stops, gaps, numbers, and spaces between blocks of ten, as in GenBank.
 fn is_prose(line: &[u8]) -> bool {
     if line.iter().all(u8::is_ascii_uppercase) {
         return false;
@@ -73,7 +74,7 @@ fn is_prose(line: &[u8]) -> bool {
     let lengths = Vec::from_iter(letters.map(Iterator::count).filter(|&it| it > 0));
     let are_blocks = lengths
         .split_last()
-        .is_none_or(|(last, rest)| rest.iter().all(|&it| it == lengths[0] && it >= *last));
+        .is_none_or(|(last, rest)| rest.iter().all(|&it| it == BLOCK && it >= *last));
     line.iter().any(|it| b"=:|<{}[]!\"".contains(it))
         || !are_blocks && line.iter().any(u8::is_ascii_lowercase)
 }
@@ -99,6 +100,7 @@ mod tests {
             "Error encountered when streaming data. Please try again later.",
             "OS=Homo sapiens OX=9606",
             "Resource temporarily unavailable",
+            "Gateway Timeout",
             "[Homo sapiens]",
             r#"{"error":"timeout"}"#,
         ] {

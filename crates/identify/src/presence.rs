@@ -136,24 +136,12 @@ impl Presence {
     /// Only one of the sample's own [groups](Presence::groups) has unique peptides, and so can be detected.
     pub fn claim(&self, sample: usize, proteins: &[u32]) -> Claim {
         let own = &self.samples[sample];
-        let group = proteins.first().and_then(|it| own.group_of.get(it)).map(|&at| &own.groups[at]);
-        match group {
-            Some((members, claim))
-                if members.len() == proteins.len()
-                    && proteins
-                        .iter()
-                        .all(|it| own.group_of.get(it) == own.group_of.get(&members[0])) =>
-            {
-                *claim
-            }
-            _ => own.count(proteins),
-        }
+        own.group_that_is(proteins).map_or_else(|| own.count(proteins), |at| own.groups[at].1)
     }
 
-    /// The protein, and those that the sample cannot tell from it.
-    pub fn group_of(&self, sample: usize, protein: u32) -> Option<&[u32]> {
-        let own = &self.samples[sample];
-        own.group_of.get(&protein).map(|&at| &own.groups[at].0[..])
+    /// Whether just these `proteins`, in any order, are one of the sample's groups.
+    pub fn is_group(&self, sample: usize, proteins: &[u32]) -> bool {
+        self.samples[sample].group_that_is(proteins).is_some()
     }
 
     /// The fewest groups that explain the sample's specific peptides.
@@ -209,6 +197,12 @@ impl SampleClaims {
             grounds.push(unique.into_iter().filter_map(ground).collect());
         }
         Ok((own, grounds))
+    }
+
+    fn group_that_is(&self, proteins: &[u32]) -> Option<usize> {
+        let at = *self.group_of.get(proteins.first()?)?;
+        let are_members = proteins.iter().all(|it| self.group_of.get(it) == Some(&at));
+        (are_members && proteins.len() == self.groups[at].0.len()).then_some(at)
     }
 
     /// The peptides that any of the `proteins` has, of which none is known to be unique.
@@ -281,7 +275,9 @@ fn members_of<'a>(
     leaders: &HashSet<usize>,
 ) -> (Vec<usize>, Vec<&'a String>) {
     let is_evidence = |sequence: &String, protein: usize| {
-        proteins.occurrences[sequence].iter().any(|it| it.protein == protein && it.is_evidence)
+        // A file of strains has thousands with one peptide. They are in the order of the proteins.
+        let all = &proteins.occurrences[sequence];
+        all.binary_search_by_key(&protein, |it| it.protein).is_ok_and(|at| all[at].is_evidence)
     };
     let unique = Vec::from_iter(group.sequences.iter().filter(|&sequence| {
         let holders = proteins.occurrences[sequence].iter();

@@ -41,9 +41,8 @@ fn judge(files: &[&[Winner]], proteins: &[Vec<usize>], background: Option<&[usiz
 }
 
 fn claims(presence: &Presence, sample: usize) -> Vec<Claim> {
-    (0..6)
-        .map(|place| presence.claim(sample, presence.group_of(sample, place).unwrap_or(&[place])))
-        .collect()
+    let group_of = |place| presence.groups(sample).find(|it| it.contains(&place));
+    (0..6).map(|place| presence.claim(sample, group_of(place).unwrap_or(&[place]))).collect()
 }
 
 /// The groups, and each protein's claim without its q-value.

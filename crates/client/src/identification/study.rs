@@ -93,12 +93,7 @@ impl Study {
     /// Those of the file's own groups that are not listed, as when it cannot tell apart two strains
     /// that another file can.
     pub fn own_groups(&self, file: usize) -> impl Iterator<Item = &[u32]> {
-        let is_own = |proteins: &&Vec<u32>| {
-            let group = self.presence.group_of(file, proteins[0]);
-            group.is_some_and(|it| {
-                it.len() == proteins.len() && it.iter().all(|it| proteins.contains(it))
-            })
-        };
+        let is_own = |proteins: &&Vec<u32>| self.presence.is_group(file, proteins);
         let listed =
             HashSet::<u32>::from_iter(self.listed.iter().filter(is_own).flatten().copied());
         self.presence.groups(file).filter(move |it| !listed.contains(&it[0]))
