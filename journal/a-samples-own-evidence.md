@@ -38,3 +38,6 @@ The 2,506 queries of the federation, as their 11 runs, against its 19 libraries.
 | The same, with `human_homologues.fasta` as the background | 0, 0 | 0, 0 | 22, 16 |
 
 No detection was lost or gained, and the same 235 spectra were identified. Three of the 11 runs have no confident match, and their rows are nearly all that `not_detected` lost. No row had `other_forms` or `unfit_spectra`.
+
+The generated studies of [the error rates](../docs/evaluation/error-rates.md#proteins) were run again with the same three seeds. Their ranges of detected rows and of wrong ones stayed as they were,
+but for one detection of 7,393. The laxer rule of two peptides gave no wrong row in any of them.
