@@ -51,7 +51,8 @@ def test_every_format_of_the_command_has_the_same_rows(seen, queries, tmp_path):
     assert json.loads(pyarrow.parquet.read_metadata(tmp_path / "seen.parquet").metadata[b"spectramesh"])["coverage"] == answer["coverage"]
 
     shown = seen.run("seen", queries).stdout
-    assert f"lab-0000   1.00        3         2  {MONTH}  {FIRST}: 2 / 0" in shown and shown.count("no covered lab has seen it") == shown.count("too few peaks") == 1
+    assert f"lab-0000   1.00        3         2  {MONTH}  {FIRST}: 2 / 0" in shown
+    assert shown.count("no covered lab has seen it") == shown.count("too few peaks") == 1
     assert "mzTab" in seen.run("seen", queries, "-o", tmp_path / "seen.mztab", status=1).stderr
     assert "from 0.5" in seen.run("seen", queries, "--min-score", "0.3", status=1).stderr
     assert "two decimals" in seen.run("seen", queries, "--min-score", "0.705", status=3).stderr

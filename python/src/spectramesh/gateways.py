@@ -47,7 +47,8 @@ class Gateways:
             warnings.warn(for_python(correction), UnevenCoverageWarning, stacklevel=5)
 
     def run(self, samples: Sequence[Sample], request: str, skipped: list[str] | None, study: _native.Study | None) -> Generator[Any, None, None]:
-        """Each batch's answer, as a gateway would give it, its `file` and the `rows` of its spectra in a table. But each result is an id, and its rows as lines of JSON.
+        """Each batch's answer, as a gateway would give it, its `file` and the `rows` of its spectra in a table.
+        But each result is an id, and its rows as lines of JSON.
 
         With a `study` it is an identification. A faulty spectrum is listed in `skipped`, or is an error without that list.
         """
