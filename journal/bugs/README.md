@@ -25,17 +25,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
 | CL1 | [Two `lab watch --convert` on one folder deposit a run with another run's spectra, or half of its own](CL1-second-watcher-swaps-converted-runs.md) |
 | CL2, US1, SU6 | [`lab watch --keep-unidentified` undoes a confirmed correction of a context, and shows removed fields again](CL2-labels-undo-a-corrected-context.md) |
-| CL3 | [Python returns the results of a table's rows in another order](CL3-python-reorders-a-tables-rows.md) |
-| CL5 | [`samples.tsv` says `not_detected` of a group whose specific peptide is identified in that file](CL5-group-is-not-detected-beside-its-peptide.md) |
 | CL6 | [`lab watch --once` exits with 0 although a run is held, or its file or table is cut off](CL6-once-succeeds-beside-a-failed-table.md) |
-| CL7 | [A merge calls a positive sample `not_detected`, if a context was corrected between runs with `--where`](CL7-merge-takes-a-filtered-out-deposit-for-searched.md) |
-| CL9 | [Python's `identify(table, output=...)` writes an SSL and an mzTab that point to other spectra of the run's file](CL9-python-table-output-names-the-wrong-spectra.md) |
 | CL10 | [One broken connection lets `lab watch` bring back a run whose withdrawal was confirmed](CL10-approved-replacement-revives-a-withdrawn-run.md) |
 | CL11 | [A watched run does not get its labels by itself, and approving it doubles the run](CL11-watched-run-never-gets-its-labels.md) |
 | CL12 | [`lab watch --search` replaces a library's own labels if its first entry is a decoy](CL12-search-replaces-a-librarys-own-labels.md) |
 | CL13 | [`lab approve --all` replaces only one run, and the others are held again](CL13-approving-all-replaces-only-one-run.md) |
 | CL14 | [With no fault, `lab watch` revives a run that is withdrawn while an approved file is on its way](CL14-approval-covers-a-later-withdrawal.md) |
-| CL15 | [A merge that is given only the FASTA file drops the runs' background](CL15-merge-drops-the-runs-background.md) |
 | CL19 | [An approved file is uploaded for ever, and `lab watch --once` never ends](CL19-approved-file-is-sent-for-ever.md) |
 | CO1, SU8 | [Any replacement brings back the scans of a file that was withdrawn without a number](CO1-replacement-revives-a-withdrawn-file.md) |
 | CO2, CL17 | [`--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal](CO2-whole-run-doubles-another-deposit.md) |
@@ -47,7 +42,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
 | CO16 | [A lab that has ever had a retirement can be `unproven` for 2 s whenever the directory restarts](CO16-old-retirement-makes-a-lab-unproven.md) |
 | D5 | [an answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
-| DF1 | [`identify --fasta` sends the file's peptides to every lab](DF1-fasta-peptides-go-to-every-lab.md) |
 | DF2 | [`extend-tokens NAME` extends a login's token beyond its row's date](DF2-extend-tokens-passes-a-rows-date.md) |
 | DF3 | [`lab watch` can convert a `.wiff2` run while its data are still being written](DF3-growing-wiff2-counts-as-settled.md) |
 | F260 | [without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
@@ -64,10 +58,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | FI3, CL8, AS6 | [A wrong run is read from a title or a file's name, which spoils USIs and can save a wrong peptide](FI3-wrong-run-is-read-from-a-title.md) |
 | FI4 | [In a merged MGF, spectra of two runs get one USI](FI4-merged-mgf-loses-its-runs.md) |
 | FI5 | [A title's scan is lost behind a blank, so its USI names another spectrum](FI5-scan-behind-a-blank-is-lost.md) |
-| FI6 | [Queries from a DIA run get no warning if the file has no widths of windows](FI6-dia-queries-get-no-warning.md) |
 | FI7 | [Runs that are not DIA are refused as DIA](FI7-sound-runs-are-refused-as-dia.md) |
-| FI8 | [A dot in a FASTA file is dropped, though it is a stop codon](FI8-fasta-dot-is-no-stop.md) |
-| FI9 | [`identify --fasta` takes DNA for proteins](FI9-identify-takes-dna-for-proteins.md) |
 | FI10 | [The Parquet tables of QPX and OpenMS are read in part, so a decoy or another run's match can be saved](FI10-nested-parquet-tables-are-read-in-part.md) |
 | FI11 | [A run of negative ions is saved as positive](FI11-negative-ions-are-saved-as-positive.md) |
 | HA1 | [A few withdrawn scans come back among many others if their heights are rounded to two or three digits](HA1-few-scans-with-rough-heights-come-back.md) |
@@ -88,7 +79,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN17 | [A few confident variants are wrong, and no error rate counts them](JN17-confident-variants-have-no-error-rate.md) |
 | JN18 | [Odd tables are saved by a guess](JN18-odd-tables-are-saved-by-a-guess.md) |
 | JN19 | [An SDRF file gives a guessed context with no warning](JN19-sdrf-guesses-a-context-in-silence.md) |
-| JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN21 | [If a site's keepers go back with the directory, a revoked token gets hits](JN21-restored-site-opens-without-a-revocation.md) |
 | JN22 | [A restore forgets a confirmed block in silence](JN22-restored-machine-and-directory-forget-a-block.md) |
 | JN23 | [A cut-off node goes on answering a blocked researcher](JN23-cut-off-node-answers-a-blocked-researcher.md) |
@@ -183,6 +173,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | PG12 | [A copy of a tab deletes the first tab's saved result](PG12-copied-tab-deletes-a-result.md) |
 | PG13 | [Some of the page's messages do not say what to do](PG13-messages-are-rough.md) |
 | Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
+| RE1 | [`not_detected` is said of a protein that the labs hold only at another charge](RE1-protein-held-at-another-charge-is-not-detected.md) |
+| RE2 | [A `psm_utils.tsv` that 0.5.0 wrote is deposited with its weak matches](RE2-psm-utils-table-of-050-deposits-weak-matches.md) |
 | SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
 | SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
 | SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
@@ -190,18 +182,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
-| US2 | [A sample is `detected` for the wrong strain, on another sample's peptides](US2-strain-is-detected-by-another-samples-peptides.md) |
-| US3 | [Copied spectra lower the protein q-values, and turn candidates into `detected`](US3-copied-spectra-lower-protein-q-values.md) |
-| US4, CL4 | [`--merge --background` leaves the host's peptide a confident variant](US4-merge-ignores-the-background-for-variants.md) |
-| US5 | [A variant of a peptide that the host has too is given to the pathogen alone](US5-variant-of-a-shared-peptide-is-the-pathogens.md) |
-| US6 | [A sample of another host is `detected`, and a study drops its warning](US6-sample-of-another-host-loses-its-warning.md) |
-| US7 | [`not_detected` is said of a protein that no held spectrum could have matched](US7-unmatchable-protein-is-not-detected.md) |
+| TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
-| US9 | [`follow --sightings` announces late labels as a second run](US9-follow-takes-late-labels-for-a-new-run.md) |
-| US10 | [`seen` says that nobody has seen a spectrum that its options cannot match](US10-seen-says-nobody-without-a-warning.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
-| US13 | [The table of variants hides a missing lab](US13-variants-table-hides-a-missing-lab.md) |
 | US14 | [One tie stops a whole run in the archive's recipe, and the message blames the wrong file](US14-one-tie-stops-a-whole-run.md) |
 | US15 | [A corrected table in a watched folder can only double the run](US15-corrected-table-doubles-a-watched-run.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
@@ -286,6 +270,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | C12 | [a blocked researcher learnt the bins of a lab that was down](C12-unknown-guard.md) |
 | C13 | [a day's budget was granted twice by a node whose midnight came late](C13-late-midnight.md) |
 | C14 | [`status` took a lab's word for a fact](C14-status-believes-a-lab.md) |
+| CL3 | [Python returns the results of a table's rows in another order](CL3-python-reorders-a-tables-rows.md) |
+| CL5 | [`samples.tsv` says `not_detected` of a group whose specific peptide is identified in that file](CL5-group-is-not-detected-beside-its-peptide.md) |
+| CL7 | [A merge calls a positive sample `not_detected`, if a context was corrected between runs with `--where`](CL7-merge-takes-a-filtered-out-deposit-for-searched.md) |
+| CL9 | [Python's `identify(table, output=...)` writes an SSL and an mzTab that point to other spectra of the run's file](CL9-python-table-output-names-the-wrong-spectra.md) |
+| CL15 | [A merge that is given only the FASTA file drops the runs' background](CL15-merge-drops-the-runs-background.md) |
 | CO5 | [After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again](CO5-sightings-stay-behind-after-a-full-disk.md) |
 | CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
 | CO11, JN8 | [A withdrawal on a full disk forgets the deposit's scans](CO11-withdrawal-on-a-full-disk-forgets-its-scans.md) |
@@ -307,6 +296,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | D15 | [a lab stayed missing after its router forgot its connections](D15-lab-missing-after-router-restart.md) |
 | D16 | [one replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md) |
 | D16 | [overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
+| DF1 | [`identify --fasta` sends the file's peptides to every lab](DF1-fasta-peptides-go-to-every-lab.md) |
 | E1 | [one closed port at the leader stopped the directory](E1-closed-port-stops-directory.md) |
 | E2 | [five replicas could not spare two](E2-five-replicas-cannot-spare-two.md) |
 | E3 | [a returning replica never caught up](E3-replica-never-catches-up.md) |
@@ -634,6 +624,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | F1373 | [A lab of several nodes went on refusing deposits after it had been given memory](F1373-more-memory-is-noticed-late.md) |
 | F1400 | [CI started the upgrade checks from a folder that was gone](F1400-ci-names-a-folder-that-is-gone.md) |
 | F1430 | [the simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |
+| FI6 | [Queries from a DIA run get no warning if the file has no widths of windows](FI6-dia-queries-get-no-warning.md) |
+| FI8 | [A dot in a FASTA file is dropped, though it is a stop codon](FI8-fasta-dot-is-no-stop.md) |
+| FI9 | [`identify --fasta` takes DNA for proteins](FI9-identify-takes-dna-for-proteins.md) |
 | G2 | [A replica that was out of date answered check-ins, so a revoked gateway kept getting hits](G2-stale-replica-answers-check-ins.md) |
 | G3 | [The first name after a seal wiped a confirmed context](G3-first-name-after-a-seal-wins.md) |
 | G4, O13, H3 | [A long reply of the directory was given up for ever](G4-long-reply-of-the-directory-never-arrives.md) |
@@ -705,6 +698,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
 | JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
 | JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
+| JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
@@ -933,6 +927,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
 | TC4 | [A start on a full disk forgets withdrawn scans whose hashes are whole](TC4-start-on-a-full-disk-forgets-hashes.md) |
 | TC8 | [With one damaged copy, `--replace` without a table erases a run's labels on every node](TC8-damaged-file-lets-a-replacement-drop-labels.md) |
+| TF1 | [Python drops the first spectrum of a stream in a progress bar, and calls the answer complete](TF1-python-drops-the-first-spectrum-of-a-stream.md) |
+| TF2 | [`lab watch` deposits the matches that `identify` did not identify](TF2-watch-deposits-matches-that-identify-rejected.md) |
+| TF4 | [A FASTA file that says that its download broke passes for a whole background, and a pathogen is `detected`](TF4-broken-download-passes-for-a-whole-background.md) |
+| TF5 | [`follow` hides a match that another mesh once had, and repeats sightings when the list of gateways changes](TF5-follow-hides-a-match-that-another-mesh-had.md) |
 | TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
@@ -997,6 +995,15 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | U114 | [The correction of one run of a merged file was told to replace another](U114-correction-is-sent-to-another-run.md) |
 | U115 | [A stretch of a large live run is saved again unasked](U115-stretch-of-a-large-run-is-doubled.md) |
 | U116 | [Two commands that send one run at once, with different tables, double it](U116-two-tables-at-once-double-a-run.md) |
+| US2 | [A sample is `detected` for the wrong strain, on another sample's peptides](US2-strain-is-detected-by-another-samples-peptides.md) |
+| US3 | [Copied spectra lower the protein q-values, and turn candidates into `detected`](US3-copied-spectra-lower-protein-q-values.md) |
+| US4, CL4 | [`--merge --background` leaves the host's peptide a confident variant](US4-merge-ignores-the-background-for-variants.md) |
+| US5 | [A variant of a peptide that the host has too is given to the pathogen alone](US5-variant-of-a-shared-peptide-is-the-pathogens.md) |
+| US6 | [A sample of another host is `detected`, and a study drops its warning](US6-sample-of-another-host-loses-its-warning.md) |
+| US7 | [`not_detected` is said of a protein that no held spectrum could have matched](US7-unmatchable-protein-is-not-detected.md) |
+| US9 | [`follow --sightings` announces late labels as a second run](US9-follow-takes-late-labels-for-a-new-run.md) |
+| US10 | [`seen` says that nobody has seen a spectrum that its options cannot match](US10-seen-says-nobody-without-a-warning.md) |
+| US13 | [The table of variants hides a missing lab](US13-variants-table-hides-a-missing-lab.md) |
 | V1, V2, V3 | [A split of 0.3.0 got past the comparison, or stopped a sound directory](V1-split-gets-past-the-comparison.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | V6 | [A withdrawal in a dropped history erased the name of the deposit that got its number](V6-dropped-withdrawal-erases-a-live-name.md) |
