@@ -11,10 +11,10 @@ use axum::http::{HeaderMap, header};
 use directory::DirectoryClient;
 use library::Digest;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::bare_numbers::BareNumbers;
 use super::block_spread::SpreadWatch;
+use super::parsers::Parsers;
 use super::shared_scans::SharedScans;
 use super::upload_places::UploadPlaces;
 use super::upload_progress::UploadProgress;
@@ -24,8 +24,6 @@ use crate::live_hashes::LiveHashes;
 use crate::machine::{DepositName, Refusal};
 use crate::search_log::SearchLog;
 
-/// Each takes a thread, and memory for a run of the index.
-const MAX_PARSERS: usize = 2;
 /// For so long a request waits for a node that has just started to read its deposits' names.
 const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
 
@@ -45,7 +43,7 @@ pub struct CuratorApi {
     pub(super) access: Arc<AccessStore>,
     pub(super) searches: Arc<SearchLog>,
     pub(super) uploads: UploadPlaces,
-    pub(super) parsers: Arc<Semaphore>,
+    pub(super) parsers: Parsers,
     pub(super) spread: SpreadWatch,
     pub(super) directory: DirectoryClient,
     pub(super) progress: UploadProgress,
@@ -67,7 +65,8 @@ impl CuratorApi {
     ) -> Arc<CuratorApi> {
         let bare_numbers = BareNumbers::new(directory.clone());
         let spread = SpreadWatch::new(directory.clone(), access.watch_guard());
-        let (uploads, parsers) = (UploadPlaces::new(), Arc::new(Semaphore::new(MAX_PARSERS)));
+        let uploads = UploadPlaces::new();
+        let parsers = Parsers::new(driver.storage().memory.budget().large_parsers());
         Arc::new(CuratorApi {
             lab,
             driver,

@@ -16,6 +16,7 @@ mod handover;
 mod hashing_wait;
 mod known_files;
 mod parse;
+mod parsers;
 mod pieces;
 mod policy;
 mod read_ahead;

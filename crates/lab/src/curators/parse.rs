@@ -1,5 +1,7 @@
 //! Reading an uploaded file, to look at it or to stage it. All of this blocks.
 
+use std::sync::Arc;
+
 use formats::{FileError, Format, LibraryItem, LibraryReader, PeptideRules, Readers};
 use index::SegmentBuilder;
 use library::{DepositDraft, Digest, EntriesDigest, Library, LogLevel, TempFile};
@@ -20,6 +22,7 @@ const FEW_ENTRIES: usize = 1000;
 
 /// A curator's wish.
 pub struct DepositRequest {
+    pub curator: Arc<str>,
     pub name: String,
     pub skip_invalid: bool,
     pub keeps_unidentified: bool,

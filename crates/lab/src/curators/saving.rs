@@ -110,8 +110,8 @@ impl Reader {
         work: Box<Work<T>>,
     ) -> Result<T, DepositError> {
         let (driver, request) = (&self.api.driver, self.request.clone());
-        let turn = self.api.parsers.clone().acquire_owned().await;
-        *request.parser.lock() = turn.ok();
+        let turn = self.api.parsers.take(&request.curator, request.is_large()).await;
+        *request.parser.lock() = Some(turn);
         let outcome = driver.storage().blocking(move |disk| work(disk, &request)).await;
         self.request.parser.lock().take();
         driver.note_file(digest);

@@ -23,10 +23,10 @@ pub async fn list(
     query: Result<Query<Parameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    api.authorize(&headers)?;
+    let curator = api.authorize(&headers)?;
     let days = parameters(query)?.days.unwrap_or(7);
     // It can come to a million rows, so even its JSON is kept off the async thread.
-    let _turn = api.parsers.acquire().await;
+    let _turn = api.parsers.take(&curator, false).await;
     let (lab, searches, access) = (api.lab.clone(), api.searches.clone(), api.access.clone());
     let answer = move |_: &_| {
         let mut searchers = searches.read(days).map_err(unreadable)?;

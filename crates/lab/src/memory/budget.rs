@@ -99,6 +99,11 @@ impl Budget {
         Ok(free.fold(share.saturating_sub(self.index.mapped), u64::min))
     }
 
+    /// How many large uploads may be read at once. One can take a small node's working memory.
+    pub fn large_parsers(&self) -> usize {
+        if self.limits.iter().all(|limit| limit.working() == WORKING_BYTES) { 2 } else { 1 }
+    }
+
     /// The most threads that may index so many `spectra` together.
     pub fn rebuild_threads(&self, spectra: u64) -> usize {
         let threads = |limit: &Limit| {
@@ -150,6 +155,11 @@ mod tests {
         assert_eq!(spare(500, 224), Some(0));
         assert_eq!(spare(760, 100), Some(8 * MB));
         assert_eq!((spare(900, 100), spare(1000, 100)), (Some(0), None));
+    }
+
+    #[test]
+    fn a_small_node_reads_one_large_file_at_a_time() {
+        assert_eq!([300, 1000, 1024].map(|it| budget(it, 10, 0, 0).large_parsers()), [1, 1, 2]);
     }
 
     #[test]
