@@ -67,6 +67,11 @@ impl Connection {
         self.link.version
     }
 
+    /// From now on it is the caller's runtime that waits for its socket.
+    pub fn moved_here(self) -> Result<Connection> {
+        Ok(Connection { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
+    }
+
     /// A received frame over `max_frame` bytes ends the connection.
     ///
     /// Dropping every sender ends the peer's stream after the frames already queued. Receiving

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
@@ -99,6 +100,8 @@ struct Dialer {
     address: Address,
     service: Service,
     max_frame: usize,
+    /// Where its connections are read and written, if not where the first call is made.
+    threads: Option<Handle>,
     state: tokio::sync::Mutex<DialState>,
     /// The last long request had no quick reply.
     may_be_thin: AtomicBool,
@@ -124,7 +127,19 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         service: Service,
         max_frame: usize,
     ) -> Self {
+        Self::on_threads(None, endpoint, address, service, max_frame)
+    }
+
+    /// Its connections are read and written on these `threads`, whoever makes the calls.
+    pub fn on_threads(
+        threads: Option<Handle>,
+        endpoint: Endpoint,
+        address: impl Into<Address>,
+        service: Service,
+        max_frame: usize,
+    ) -> Self {
         let dialer = Dialer {
+            threads,
             endpoint,
             address: address.into(),
             service,
@@ -234,7 +249,7 @@ impl Dialer {
     fn dial(&self) -> JoinHandle<Result<Arc<Channel>>> {
         let (endpoint, address) = (self.endpoint.clone(), self.address.clone());
         let (service, max_frame) = (self.service, self.max_frame);
-        tokio::spawn(async move {
+        self.threads.clone().unwrap_or_else(Handle::current).spawn(async move {
             let connection = address.dial(&endpoint, service).await?;
             let peer = connection.peer().clone();
             let (sender, receiver) = connection.split(max_frame);

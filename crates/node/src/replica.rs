@@ -6,16 +6,22 @@ use directory::tree::Wishes;
 use directory::{Phase, Replica, ReplicaConfig, ReplicaStatus};
 use net::http::Monitored;
 use net::{Endpoint, Metrics};
+use tokio::runtime::Handle;
 
 use crate::config::{DirectoryConfig, NodeConfig};
+
+/// The second keeps up the heartbeats while the first applies a long entry.
+pub const RAFT_THREADS: usize = 2;
 
 pub async fn run(
     node: &NodeConfig,
     config: &DirectoryConfig,
     endpoint: Endpoint,
+    raft_threads: Option<Handle>,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let replica = ReplicaConfig {
+        raft_threads,
         replicas: crate::lost_replicas::open_tree(node, &endpoint, Wishes::default())
             .replicas
             .clone(),

@@ -4,16 +4,17 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use net::{Connection, Listener, NetError, Role, Service, rpc};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Core;
 use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
 use super::peers::{MAX_PEER_FRAME, PeerAnswer, PeerRequest};
-use crate::Ending;
 use crate::protocol::{MAX_GATEWAY_REQUEST, MAX_MEMBER_REQUEST, Request};
 use crate::state::MAX_ADMIN_REQUEST;
 use crate::tree::registry::with_host;
+use crate::{DirectoryError, Ending};
 
 impl Core {
     /// Never returns; dropping it drops every connection.
@@ -30,20 +31,34 @@ impl Core {
                 None => Allowance::new(CALLS_PER_OTHER_CONNECTION),
             };
             match connection.service() {
-                Service::Raft => connections.spawn(self.clone().serve_peer(connection)),
+                Service::Raft => {
+                    let serve = self.clone().serve_peer(connection, Handle::current());
+                    connections.spawn_on(serve, &self.peers.threads())
+                }
                 _ => connections.spawn(self.clone().serve_member(connection, allowance)),
             };
         }
     }
 
-    /// `net` lets only replicas dial for this service.
-    async fn serve_peer(self: Arc<Core>, connection: Connection) -> net::Result<()> {
+    /// `net` lets only replicas dial for this service. The keepers' words grow with the mesh, and so
+    /// are heard on the `members` threads.
+    async fn serve_peer(
+        self: Arc<Core>,
+        connection: Connection,
+        members: Handle,
+    ) -> net::Result<()> {
         let caller = connection.peer().clone();
-        rpc::serve(connection, MAX_PEER_FRAME, |request| {
+        rpc::serve(connection.moved_here()?, MAX_PEER_FRAME, |request| {
             let (core, checked) = (self.clone(), self.check_caller(&caller));
+            let members = members.clone();
             async move {
                 let is_status = matches!(request, PeerRequest::PeerStatus);
                 let response = match checked {
+                    Ok(()) if matches!(request, PeerRequest::Keepers(_)) => {
+                        let core = core.clone();
+                        let answer = members.spawn(async move { core.answer_peer(request).await });
+                        answer.await.unwrap_or_else(|ended| Err(DirectoryError::unavailable(ended)))
+                    }
                     Ok(()) => core.answer_peer(request).await,
                     Err(refusal) => Err(refusal),
                 };

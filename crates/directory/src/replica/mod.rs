@@ -81,6 +81,8 @@ pub struct ReplicaConfig {
     pub snapshot_every: u64,
     /// How long nodes have to give revocations back after a restart, however few are needed.
     pub head_start: Duration,
+    /// For Raft and the links between replicas. Without them those wait behind the members' calls.
+    pub raft_threads: Option<tokio::runtime::Handle>,
 }
 
 impl ReplicaConfig {
@@ -96,6 +98,7 @@ impl ReplicaConfig {
             listen,
             snapshot_every: 20_000,
             head_start: probation::HEAD_START,
+            raft_threads: None,
         }
     }
 }
@@ -296,7 +299,9 @@ impl RaftInstance {
         machine: &Arc<Machine>,
     ) -> Result<RaftInstance, ReplicaError> {
         let driver = machine.driver().await;
-        let raft = openraft::Raft::new(id, config, network.clone(), log.clone(), driver).await;
+        // Its tasks run where it is made.
+        let raft = openraft::Raft::new(id, config, network.clone(), log.clone(), driver);
+        let raft = network.peers.threads().spawn(raft).await.map_err(std::io::Error::other)?;
         Ok(RaftInstance {
             id,
             raft: raft.map_err(|error| ReplicaError::Stopped(error.to_string()))?,

@@ -11,6 +11,7 @@ use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Deserializer, Serialize};
+use tokio::runtime::Handle;
 
 use super::history::{History, Settled};
 use crate::keepers::{Awaited, KeeperCall};
@@ -210,7 +211,15 @@ pub enum Lane {
 
 impl Peers {
     pub fn new(endpoint: &Endpoint, config: &ReplicaConfig) -> Peers {
-        let link = |to| Client::new(endpoint.clone(), to, Service::Raft, 1 << 20);
+        let link = |to| {
+            Client::on_threads(
+                config.raft_threads.clone(),
+                endpoint.clone(),
+                to,
+                Service::Raft,
+                1 << 20,
+            )
+        };
         let route = |to: Address| {
             let (last_answer, own_address, is_misled) = Default::default();
             Route { lanes: [link(to.clone()), link(to)], last_answer, own_address, is_misled }
@@ -219,6 +228,11 @@ impl Peers {
             config.replicas.slots().take(config.slots).map(route).collect(),
             Arc::new(config.clone()),
         )
+    }
+
+    /// Where Raft and the links between replicas run.
+    pub fn threads(&self) -> Handle {
+        self.1.raft_threads.clone().unwrap_or_else(Handle::current)
     }
 
     pub fn own_address(&self) -> Option<&str> {

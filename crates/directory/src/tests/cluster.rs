@@ -11,7 +11,7 @@ use std::time::Duration;
 use net::{Authority, Endpoint, Identity, Role};
 use spectra::{Bins, LabId};
 use tempfile::TempDir;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -43,6 +43,7 @@ impl Disk {
 
 struct Process {
     runtime: Runtime,
+    for_raft: Runtime,
     /// The replica holds the other end until it has stopped.
     stop: watch::Sender<bool>,
     status: Box<dyn Fn() -> ReplicaStatus + Send + Sync>,
@@ -119,10 +120,10 @@ impl Cluster {
     }
 
     pub async fn boot(&mut self, slot: usize) {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let runtime = runtime.unwrap();
+        let [runtime, for_raft] = [(); 2]
+            .map(|()| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
         let config = ReplicaConfig {
+            raft_threads: Some(for_raft.handle().clone()),
             // Each is reached only through the relays.
             address: None,
             listen: self.addresses[slot].clone(),
@@ -151,7 +152,7 @@ impl Cluster {
             replica.run(async { drop(order.wait_for(|is_due| *is_due).await) }).await.unwrap()
         });
         self.processes[slot] =
-            Some(Process { runtime, stop, status, id, purged, change, interrupt });
+            Some(Process { runtime, for_raft, stop, status, id, purged, change, interrupt });
     }
 
     /// Restarts every replica on a machine that keeps a witness.
@@ -167,6 +168,12 @@ impl Cluster {
         tokio::task::spawn_blocking(|| drop(process)).await.unwrap();
         let lock = fs::File::open(self.data_dir(slot).join("lock")).unwrap();
         eventually("the disk is released", || lock.try_lock().ok()).await;
+    }
+
+    /// As a crowd of callers does. It ends when that thread is free again.
+    pub async fn occupy_the_members_thread(&self, slot: usize, time: Duration) {
+        let runtime = &self.processes[slot].as_ref().unwrap().runtime;
+        runtime.spawn(async move { std::thread::sleep(time) }).await.unwrap();
     }
 
     /// As at SIGTERM.
@@ -293,7 +300,8 @@ impl Drop for Cluster {
         self.processes
             .drain(..)
             .flatten()
-            .for_each(|process| process.runtime.shutdown_background());
+            .flat_map(|process| [process.runtime, process.for_raft])
+            .for_each(Runtime::shutdown_background);
     }
 }
 

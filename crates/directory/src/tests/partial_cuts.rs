@@ -18,6 +18,16 @@ async fn five_replicas_go_on_with_one_down_and_the_leader_cut_off_from_two() {
 }
 
 #[tokio::test]
+async fn a_leader_stays_while_its_members_keep_it_busy() {
+    let cluster = Cluster::start(3, 1000).await;
+    let leader = cluster.healed().await;
+    let term = cluster.status(leader).term;
+    cluster.occupy_the_members_thread(leader, Duration::from_secs(5)).await;
+    assert_eq!(record(&cluster.lab(0), 1).await, 1);
+    assert_eq!(cluster.status(leader).term, term);
+}
+
+#[tokio::test]
 async fn a_leader_whose_port_is_closed_hands_over() {
     let cluster = Cluster::start(3, 1000).await;
     let leader = cluster.healed().await;
