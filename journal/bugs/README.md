@@ -137,8 +137,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | LI4 | [A gateway that is starved in pauses of under 100 ms answers late](LI4-starved-gateway-misdates-requests.md) |
 | LI5 | [Look-ups over a wide mesh take a gateway's memory without bound](LI5-wide-lookups-swell-a-gateway.md) |
 | LI6 | [A full port resets connections in the middle of a search, while thousands are idle](LI6-full-port-drops-running-searches.md) |
-| LI9 | [Spectra at the limit of peaks take a small node far beyond its memory, and it then refuses every deposit](LI9-long-spectra-pass-a-labs-memory.md) |
-| LI10 | [One curator's large files hold up every other curator](LI10-large-uploads-hold-up-other-curators.md) |
 | LM1 | [A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts](LM1-removal-misses-a-cut-off-gateway.md) |
 | LM2 | [A researcher who may search a lab can read most of its contexts](LM2-researcher-reads-most-contexts.md) |
 | LM3 | [New gateways still get the precursor bins of a withdrawn deposit](LM3-bins-outlast-a-withdrawal.md) |
@@ -202,7 +200,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
 | W602 | [A lab that learns of half a million retirements at once is `stalled` for 10 s](W602-mass-of-retirements-stalls-a-lab.md) |
-| W650 | [A mesh with hundreds of aggregators did not come back after a restart of all its nodes](W650-wide-mesh-does-not-survive-a-restart.md) |
+| W650 | [A restarted directory of hundreds of keepers can need minutes to open](W650-wide-mesh-does-not-survive-a-restart.md) |
 | W651 | [Fourteen failed schedules of the third million are not traced](W651-failed-schedules-of-the-third-million.md) |
 | WR3 | [After restores, a lab can search another reading of a file than the one with the receipt](WR3-another-reading-than-the-receipts.md) |
 
@@ -779,6 +777,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | LI2 | [Withdrawing a large deposit kills a node with little memory, and again at every start](LI2-withdrawal-kills-a-small-node-for-good.md) |
 | LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
 | LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
+| LI9 | [Spectra at the limit of peaks take a small node far beyond its memory, and it then refuses every deposit](LI9-long-spectra-pass-a-labs-memory.md) |
+| LI10 | [One curator's large files hold up every other curator](LI10-large-uploads-hold-up-other-curators.md) |
 | LI11 | [A node that restarts after a large withdrawal answers nobody until it has hashed the whole deposit](LI11-restart-after-a-large-withdrawal-is-slow.md) |
 | M1, R6 | [`results.ssl` named the wrong spectrum, or none](M1-ssl-names-the-wrong-spectrum.md) |
 | M2 | [Gzip with empty blocks stopped a gateway for others](M2-empty-gzip-blocks-stop-a-gateway.md) |
