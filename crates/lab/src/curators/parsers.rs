@@ -11,11 +11,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const FOR_SMALL_FILES: usize = 1;
 
+/// A curator, and whether their files in it are large.
+type Lane = (Arc<str>, bool);
+
 pub struct Parsers {
     for_any: Arc<Semaphore>,
     for_small: Arc<Semaphore>,
-    /// By curator and size, so only the node's configuration can make it grow.
-    places_in_queue: Mutex<HashMap<(Arc<str>, bool), Arc<Semaphore>>>,
+    /// Only the node's configuration can make it grow.
+    places_in_queue: Mutex<HashMap<Lane, Arc<Semaphore>>>,
 }
 
 impl Parsers {
