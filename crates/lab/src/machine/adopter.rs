@@ -1,6 +1,5 @@
 //! Numbers the files that the node [has an order to adopt](super::unnumbered). A curator gives that
-//! order, a generator for its deposits, and a ledger for the files whose numbers it has given up.
-//! Those are first compared with the lab's deposits, and committed on that condition.
+//! order, or a generator for its deposits.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -12,8 +11,6 @@ use super::marks::{Mark, name_with_link};
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::refusal::Refusal;
 use super::requests::commit::Commit;
-use super::requests::confirmation::DIRECTORY_TIMEOUT;
-use super::rivals::{RivalSearch, Rivalry};
 use super::services::Services;
 use super::submission::Submission;
 use super::turn::{RETRY, Turn};
@@ -25,7 +22,6 @@ pub struct Adopter {
     queue: VecDeque<NewDeposit>,
     /// Of the first in the queue.
     pub commit: Option<Commit>,
-    pub rivals: RivalSearch,
     pause_until: Option<Instant>,
     is_open: bool,
 }
@@ -82,15 +78,8 @@ impl Adopter {
                 return false;
             }
             let digest = first.digest;
-            let outcome = match &mut self.commit {
-                Some(commit) => commit.step(services, turn),
-                None => match self.begin_commit(first.clone(), services, turn) {
-                    Some(Ok(())) => continue,
-                    Some(Err(refusal)) => Some(Err(refusal)),
-                    None => None,
-                },
-            };
-            match outcome {
+            let commit = self.commit.get_or_insert_with(|| commit_of(first, &services.inventory));
+            match commit.step(services, turn) {
                 Some(Err(Refusal::Outdated)) => self.commit = None,
                 None => return false,
                 Some(Ok(deposit)) => tracing::info!(deposit, "adopted a file"),
@@ -105,41 +94,6 @@ impl Adopter {
         true
     }
 
-    /// It may also set the file aside.
-    fn begin_commit(
-        &mut self,
-        file: NewDeposit,
-        services: &mut Services,
-        turn: &mut Turn,
-    ) -> Option<Result<(), Refusal>> {
-        let digest = file.digest;
-        let judged_at = match services.inventory.unnumbered.must_have_no_rival(&digest) {
-            false => None,
-            true => match self.rivals.step(&file, services, turn)? {
-                Err(refusal) => return Some(Err(refusal)),
-                Ok(Rivalry::None(judged_at)) => Some(judged_at),
-                Ok(Rivalry::With(rival)) => {
-                    tracing::error!(
-                        file = library::hex(&digest),
-                        other = library::hex(&rival),
-                        "a file that has lost its number has scans of another deposit, and stays set \
-                         aside; to search it all the same, run `spectramesh lab settle --adopt`"
-                    );
-                    services.inventory.unnumbered.note_rival(digest, turn);
-                    return Some(Ok(()));
-                }
-            },
-        };
-        // Under the number that it has lost, it may have withdrawn what it replaces.
-        let name = name_with_link(&digest, file.reading.provenance.replaces);
-        let revives = services.inventory.ledger().marks().has(Mark::Displaced(name));
-        let is_compared = judged_at.is_some();
-        let read = judged_at.map(|_| (services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT)));
-        let submission = Submission { revives, judged_at, is_compared, ..Submission::of(file) };
-        self.commit = Some(Commit::new(submission, false).after_read(read));
-        Some(Ok(()))
-    }
-
     fn fail(&mut self, refusal: Refusal, inventory: &mut Inventory, turn: &Turn) {
         if inventory.unnumbered.failure.as_ref().is_none_or(|(last, _)| *last != refusal) {
             tracing::warn!(%refusal, "cannot adopt a file yet");
@@ -149,4 +103,11 @@ impl Adopter {
         inventory.unnumbered.note_failure(refusal);
         (self.commit, self.pause_until) = (None, Some(turn.after(RETRY)));
     }
+}
+
+fn commit_of(file: &NewDeposit, inventory: &Inventory) -> Commit {
+    // Under the number that it has lost, it may have withdrawn what it replaces.
+    let name = name_with_link(&file.digest, file.reading.provenance.replaces);
+    let revives = inventory.ledger().marks().has(Mark::Displaced(name));
+    Commit::new(Submission { revives, ..Submission::of(file.clone()) }, false)
 }

@@ -26,10 +26,6 @@ pub struct Unnumbered {
     set_aside: BTreeSet<Digest>,
     /// The [adopter](super::adopter) numbers these.
     to_adopt: BTreeSet<Digest>,
-    /// Those of them that no curator has asked for. They must have no [rival](super::rivals).
-    displaced: BTreeSet<Digest>,
-    /// Those of the set aside that have one.
-    with_rivals: BTreeSet<Digest>,
     /// Those of the set aside whose digests another upload needs.
     to_erase: BTreeSet<Digest>,
     /// The disk has been told to erase these, and may do so even if they are sent again meanwhile.
@@ -94,8 +90,6 @@ impl Unnumbered {
     pub fn remove(&mut self, digest: &Digest) -> bool {
         self.to_erase.remove(digest);
         self.outrun.remove(digest);
-        self.displaced.remove(digest);
-        self.with_rivals.remove(digest);
         self.awaited.remove(digest).is_some()
             || self.set_aside.remove(digest)
             || self.to_adopt.remove(digest)
@@ -111,25 +105,6 @@ impl Unnumbered {
 
     pub fn order_adoption(&mut self, digest: Digest) {
         self.to_adopt.extend(self.set_aside.take(&digest));
-    }
-
-    /// For a file that has lost its number. Says no if it is known to have a rival.
-    pub fn offer_for_adoption(&mut self, digest: Digest) -> bool {
-        let is_offered = !self.with_rivals.contains(&digest) && self.set_aside.remove(&digest);
-        if is_offered {
-            self.to_adopt.insert(digest);
-            self.displaced.insert(digest);
-        }
-        is_offered
-    }
-
-    pub fn must_have_no_rival(&self, digest: &Digest) -> bool {
-        self.displaced.contains(digest)
-    }
-
-    pub fn note_rival(&mut self, digest: Digest, turn: &mut Turn) {
-        self.give_up(digest, turn);
-        self.with_rivals.insert(digest);
     }
 
     /// Whether it is set aside, and no record of it can be on its way.

@@ -18,8 +18,6 @@ pub struct ModelUpload {
     pub confirmed: BTreeSet<Digest>,
     /// Those whose files the node lacked when it last compared them.
     pub lacked: BTreeSet<Digest>,
-    /// The node has begun to adopt its file, and has not compared the upload since.
-    pub is_outrun: bool,
 }
 
 impl World {
@@ -89,7 +87,6 @@ impl World {
         let model = running.uploads.get_mut(&id).unwrap();
         let recorded = running.machine.records().map(|it| it.digest);
         model.lacked = recorded.filter(|it| all.files().all(|held| held != *it)).collect();
-        model.is_outrun = false;
         scans.compare(&model.upload.bytes, all)
     }
 }

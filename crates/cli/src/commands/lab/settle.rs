@@ -79,8 +79,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let settled = runtime.block_on(lab.settle(deposit, &keep))?;
     println!("Deposit {deposit} of {} is the file {}.", settled.lab, settled.digest);
     println!(
-        "The other history's files get new numbers. `spectramesh lab deposits` names those that \
-         must be deposited again."
+        "`spectramesh lab deposits` names the other history's files that must be deposited again, \
+         or are set aside. `spectramesh lab settle --adopt` gives the latter new numbers."
     );
     Ok(ExitCode::SUCCESS)
 }
