@@ -32,6 +32,17 @@ impl World {
         self.save([9]);
         later(self);
         self.bring_back(abandoned);
+        self.searched_files()
+    }
+
+    /// No file that has lost its number gets another unasked.
+    fn searched_once_adopted(&mut self, lost: fn(&mut World), before: &[u8]) -> Vec<u8> {
+        assert_eq!(self.searched_after(lost, |_| ()), before);
+        self.adopt_set_aside_files();
+        self.searched_files()
+    }
+
+    fn searched_files(&self) -> Vec<u8> {
         let page = self.directory.page(0).unwrap();
         let live =
             Vec::from_iter(page.deposits.iter().filter(|it| !page.retired.contains(&it.number)));
@@ -47,7 +58,7 @@ fn save_two(world: &mut World) {
 #[test]
 fn files_that_stood_side_by_side_in_a_lost_history_are_both_adopted() {
     for mut world in worlds() {
-        assert_eq!(world.searched_after(save_two, |_| ()), [1, 2]);
+        assert_eq!(world.searched_once_adopted(save_two, &[]), [1, 2]);
     }
 }
 
@@ -75,8 +86,9 @@ fn files_of_two_lost_histories_do_not_double_each_other() {
         });
         world.save([3]);
         abandoned.into_iter().for_each(|disks| world.bring_back(disks));
-        assert_eq!(world.directory.present_history(0), [3, 1].map(digest));
-        assert_eq!(world.set_aside_at_the_first_node(), [digest(2)]);
+        assert_eq!(world.directory.present_history(0), [digest(3)]);
+        let set_aside = world.set_aside_at_the_first_node();
+        assert!([1, 2].iter().all(|&it| set_aside.contains(&digest(it))));
     }
 }
 
@@ -94,7 +106,7 @@ fn a_lost_revival_is_adopted_unless_the_later_history_has_made_a_withdrawal_of_i
             withdraw(&mut world);
         }
         match case {
-            0 => assert_eq!(world.searched_after(revive, |_| ()), [2]),
+            0 => assert_eq!(world.searched_once_adopted(revive, &[]), [2]),
             1 => assert!(world.searched_after(revive, withdraw).is_empty()),
             _ => assert!(world.searched_after(do_both, withdraw).is_empty()),
         }
@@ -107,6 +119,6 @@ fn so_is_a_lost_file_with_the_scans_of_a_deposit_that_every_history_has_replaced
         world.save_answering(1, &[], &[]);
         world.replace(1, 3);
         let revive = |world: &mut World| world.save_answering(2, &[], &[1]);
-        assert_eq!(world.searched_after(revive, |_| ()), [2, 3]);
+        assert_eq!(world.searched_once_adopted(revive, &[3]), [2, 3]);
     }
 }

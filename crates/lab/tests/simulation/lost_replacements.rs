@@ -143,6 +143,7 @@ fn a_withdrawal_that_outlasts_its_replacements_record_makes_the_lab_damaged() {
         let losses = Losses::from_iter(world.directory.state.losses_of(LabId(0)));
         assert!(losses.open().next().is_some(), "the run has no reading, and nobody is told");
         world.await_recovery();
+        world.adopt_set_aside_files();
         assert_eq!(world.directory.present_history(0).contains(&digest(2)), case % 2 == 0);
     }
 }

@@ -126,6 +126,7 @@ impl World {
         self.run_for(ms(15_000));
         assert!(self.directory.page(0).unwrap().is_confirmed);
         self.await_recovery();
+        self.adopt_set_aside_files();
         let history = self.directory.present_history(0);
         assert!(
             history[0] == keep && history.contains(&in_ledger) && history.contains(&in_directory)
@@ -207,6 +208,8 @@ fn a_retired_file_that_loses_its_number_stays_retired() {
         world.nodes.iter_mut().for_each(|it| it.disk.write_file(digest(2), Default::default()));
         (0..world.nodes.len()).for_each(|node| world.start_node(node));
         world.run_for(ms(9000));
+        world.accept_losses(0);
+        world.reply_to(0, Request::Adopt(None));
         world.run_until(|it| it.directory.page(0).unwrap().published == 2);
         assert_eq!(world.directory.page(0).unwrap().retired, [2]);
     }
@@ -236,7 +239,8 @@ fn a_published_record_of_a_later_era_stands_against_abandoned_disks() {
         assert_eq!(world.directory.present_history(0)[0], digest(2));
         assert!(world.directory.page(0).unwrap().is_confirmed, "it needs no operator");
         world.await_recovery();
-        assert_eq!(world.directory.present_history(0)[..2], [digest(2), digest(1)]);
+        world.adopt_set_aside_files();
+        assert!(world.directory.present_history(0)[1..].contains(&digest(1)));
     }
 }
 
@@ -537,6 +541,8 @@ fn the_directorys_side_can_be_kept_at_the_only_node_that_has_the_other() {
         assert!(world.first_machine().status().dispute.is_some());
         world.request(0, Request::Settle { number: 1, keep: digest(2) }, |_, _| ());
         world.run_for(ms(30_000));
+        world.accept_losses(0);
+        world.adopt_set_aside_files();
         assert_eq!(world.directory.present_history(0), [2, 1].map(digest));
     }
 }
