@@ -1,8 +1,9 @@
 //! Scenes in which a disk gives a directory the records that it has lost.
 
-use spectramesh_lab::machine::Fact;
+use spectramesh_lab::machine::{Fact, Health};
 
 use crate::files::digest;
+use crate::readings::reading;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
 
@@ -89,6 +90,46 @@ fn nodes_of_two_histories_do_not_wait_for_each_other_for_ever() {
             world.start_node(0);
             world.run_for(ms(40_000));
             assert!(world.directory.page(0).unwrap().is_confirmed, "the lab stays out");
+        }
+    }
+}
+
+#[test]
+fn a_withdrawal_whose_replacement_stays_in_doubt_does_not_pass_for_a_curators() {
+    for mut world in worlds().filter(|it| it.nodes.len() == 2) {
+        world.save([1]);
+        let (backup, earlier) = world.back_up_all();
+        world.replace(1, 2);
+        let (later, _) = world.back_up_all();
+        world.go_back(later, earlier);
+        world.start_node(0);
+        world.run_for(ms(3000));
+        world.go_back(backup, None);
+        world.start_lab();
+        let is_damaged = world.first_machine().status().health == Health::Damaged;
+        assert!(world.published().1.is_empty() || is_damaged, "nobody is told");
+    }
+}
+
+/// The second node's record is lost in a restore, while its reply is on the way.
+#[test]
+fn two_readings_that_race_around_a_restore_leave_no_deposit_lost() {
+    let is_plain = |it: &World| it.nodes.len() == 2 && it.labs.len() == 1 && it.slow_share == 0.0;
+    for mut world in (0..).map(World::new).filter(is_plain).take(1500) {
+        world.start_directory();
+        (0..2).for_each(|node| world.start_node(node));
+        world.run_for(ms(2000));
+        let (backup, _) = world.back_up_all();
+        (0..2).for_each(|node| world.deposit_as(node, digest(1), reading(node as u8)));
+        world.run_until(|it| !it.directory.present_history(0).is_empty());
+        world.nodes[1].paused_until = world.now + ms(2000);
+        world.directory.restore(backup);
+        world.directory.begin_era();
+        for _ in 0..80 {
+            world.run_for(ms(100));
+            let machines = world.nodes.iter().map(|it| &it.running.as_ref().unwrap().machine);
+            let mut rows = machines.flat_map(|it| it.list().unwrap_or_default());
+            assert!(!rows.any(|it| it.is_lost), "a deposit is called lost");
         }
     }
 }
