@@ -933,3 +933,6 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | `test_study.py` | Its runs with a FASTA file get `--look-up-proteins`, as section 11 of the contract asks. A merge without a look-up now lists every protein, so that test checks their reason | The same states. No second reader yet |
 | Two tests of `test_sightings.py` | One of their three spectra has too few peaks. They wanted "no covered lab has seen it" and no warning for it, which is US10. They now want the new words, once | No other warning is allowed. No second reader yet |
 | The example `error_rates` | It gave an empty background to switch `no_background` off. It now gives the samples' other peptides | The same proteins and counts. No second reader yet |
+| The simulation's `answers.rs` (four scenes), `set_aside.rs` (one), `two_histories.rs` (`expect_dispute` and three scenes) and `lost_replacements.rs` (one) | A file that has lost its number is set aside, and the scene asks for its adoption (W572, section 11 of the contract) | The same files must be searched in the end. One scene no longer fixes the adopted file's number, and two require the files to stay aside. No second reader yet |
+| The simulation's operator | After a settlement it adopts the receipts' files that are set aside, as `lab settle` now says | The check that a settlement drops no receipt is the same. No second reader yet |
+| `displaced_file_revives_a_run`, `superseding_drops_a_deposit_with_a_receipt`, `two_histories_dispute_a_number`, `displaced_library_is_searched_beside_its_copy` | They ask for the adoption that the node made by itself | The first now forbids every unasked adoption. The others keep their last assertions. No second reader yet |

@@ -16,4 +16,4 @@ Trace it. The cure of K56 would probably end it.
 
 ## Tests
 
-There is none yet: only a seed of the lab's simulation shows it, on the code of its time.
+`a_ledger_that_has_lost_a_replacement_and_its_mark_makes_the_lab_damaged`, in the simulation's `open_bugs.rs`, is expected to fail.

@@ -20,4 +20,4 @@ A file that a node calls off by itself is set aside, and only a curator's withdr
 
 ## Tests
 
-There is none yet: nine stagings did not show it.
+`nor_does_a_retirement_erase_it`, in the simulation's `open_bugs.rs`, is expected to fail.

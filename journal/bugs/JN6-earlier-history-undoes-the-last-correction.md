@@ -25,3 +25,8 @@ Report such a context as lost, so that the lab is missing for `where` until the 
 ## Tests
 
 [`earlier_history_undoes_the_last_correction`](../../checks/probes/storage/earlier_history_undoes_the_last_correction.py) is expected to fail.
+
+## A try without a level
+
+Refusing changes while a loss is open does not reach it, since nobody knows of a loss in the probe. Where a loss is known, the epoch of the versions leaps already.
+A version has no room for a clock or an era at level 17. Nor can a node tell such a disk from one with a write that failed, since both have a higher version than the directory and the tip. It needs the fences of [the journal](../histories.md).

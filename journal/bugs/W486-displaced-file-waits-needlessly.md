@@ -22,3 +22,5 @@ We first remembered in memory which files had lost their numbers together. That 
 ## Tests
 
 The scenes of `simulation/answers.rs`. The plan with copies now also checks that no adoption revives a scan without the curator's leave.
+
+Since the fix of [W572](W572-library-is-adopted-beside-its-copy.md), every such file waits for its curator. The scenes now show that none is erased, and that an adoption numbers them.

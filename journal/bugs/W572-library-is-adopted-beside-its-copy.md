@@ -1,34 +1,24 @@
-# W572: After a loss, a library can get a new number beside a copy of its scans
+# W572: After a loss, a library got a new number beside a copy of its scans
 
-It is open, and is what [W571](W571-restore-doubles-a-library.md) left.
+It was what [W571](W571-restore-doubles-a-library.md) left, and the tester of suspected losses staged it.
 
-## How it shows
+## How it showed
 
-A restore gives a library's number to another file with the same scans, in a lab that has had a loss. The first file then turns up, and the node gives it a new number by itself. Both are searched, so hits and sightings count those scans twice until the curator withdraws one.
+A restore gave a library's number to a new export of it, in a lab that had had a loss. The first file then turned up, and the node gave it a new number by itself. A `complete` answer had each scan twice.
+In the simulation, a node likewise adopted a file whose scans the lab had withdrawn, if the withdrawn deposit's file had been lost.
 
 ## Cause
 
-A plain upload may double a scan, and its receipt must hold. `deposit` and `lab watch` ask first. The file does not say which of them sent it, so the node takes it for a plain upload.
+A node adopted a file that had lost its number, unless a search of its own found a rival. That was a second judgement of copies, which had to guess what the file's sender had been asked.
 
-## What would mend it
+## Fix
 
-The file could record that, which changes the log's format. Or the node could hold every such library back, by deleting `may_double` in `rivals.rs`. We did not, since a plain upload with a receipt would then go unsearched until its curator acts, which was [F446](F446-mark-gives-up-a-receipt.md).
+No file is adopted unasked. It is set aside, and `lab settle --adopt` asks the usual questions. The search for rivals, its marks and its action are deleted.
 
 ## Tests
 
-The probes of F446 and W340 require today's behaviour for a plain upload. None sends the file by the command.
+`displaced_library_is_searched_beside_its_copy`, and the simulation's `set_aside.rs` and `answers.rs`. [Several tests](../changed-tests.md) that expected an adoption now ask for it.
 
-## Proposed fix
+## Cost
 
-A review of 0.5.0 proposed this, and has not tried it. Delete `may_double`, and keep the lab `damaged` until the curator decides. Then no receipt is given up in silence.
-
-## As the tester of suspected losses staged it
-
-- **Promises.** BRIEF-3 and ASIDE-4.
-- **It takes** a restore, an accepted loss, a new export of the lost library, and a later backup of the lab.
-- **What happens.** Both files were sent by the command, and nobody said `--beside`. A `complete` answer has one scan in deposits 2 and 3, and `/healthz` gives 200.
-- **Cause.** `may_double` in `crates/lab/src/machine/rivals.rs`.
-- **Fix.** Hold it back, and keep the lab `damaged` until its curator decides. The probe accepts that.
-- **Probe.** `displaced_library_is_searched_beside_its_copy.py`
-
-[`displaced_library_is_searched_beside_its_copy`](../../checks/probes/storage/displaced_library_is_searched_beside_its_copy.py) is expected to fail.
+A deposit whose number has gone to another file waits for its curator. If it had a receipt, the lab has been `damaged`, unless its tips went back too and no gateway had seen it. This undoes the convenience of [W486](W486-displaced-file-waits-needlessly.md).

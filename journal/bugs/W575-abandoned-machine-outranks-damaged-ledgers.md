@@ -22,7 +22,7 @@ The two ledgers show the later era, and their tips count that far, so this is no
 
 ## Tests
 
-Only those seeds.
+`an_abandoned_machine_does_not_outrank_two_damaged_ledgers`, in the simulation's `open_bugs.rs`, is expected to fail.
 
 ## Proposed fix
 

@@ -1,19 +1,24 @@
-# W578: A lab whose nodes come back with two histories can stay unconfirmed
+# W578: A lab whose nodes came back with two histories stayed unconfirmed
 
-It is open. Seed 90,035,091 of `abandoned_histories_come_back` shows it, at 14b2d6fc too.
+Found by the lab's simulation, in seeds 90,035,091, 90,334,314 and 91,609,129 of `abandoned_histories_come_back`.
 
-## How it shows
+## How it showed
 
-After several restores the directory has none of a lab's records. Two nodes have a short history, and the third a long one that it knows to be published. In the 60 s after the last fault the lab is not confirmed, and some withdrawn deposit stays on a disk. We did not test whether a restart ends that.
+Two nodes had a short history, and the third a long one that it knew to be published. All three kept answering, and the lab was never confirmed.
 
 ## Cause
 
-It is traced only in part. One of the two nodes reads the directory and rewrites its ledger about once a second, and ends up with the short history each time. We take it that it gives way to the third node, and then takes those records again from the other. That one keeps them, since it has been in one pass from before the last fault. We have not found out what it waits for.
+The two had ended their hearing, and waited for the third to report a loss. It had since come back with records that outranked theirs, and could report nothing until a peer had copied those. Only a hearing makes a node give way.
+
+## Fix
+
+A pass that is giving back fails as soon as a peer outranks it, and so begins again with a hearing.
+We first meant to count every peer of another history as failed. But an upload that has met another reading waits for just such a peer to give way, and the waiting nodes would still not have heard it.
 
 ## Tests
 
-Only that seed.
+`nodes_of_two_histories_do_not_wait_for_each_other_for_ever`, in the simulation.
 
-## Proposed fix
+## Cost
 
-A review of 0.5.0 proposed this, and has not tried it. Give every pass a deadline, and see [family 1](../review-of-0.5.md#families-with-one-cause).
+None in a lab with one history.

@@ -1,33 +1,31 @@
-# W651: Fourteen failed schedules of the third million are not traced
+# W651: A disk of an abandoned history is merged into a lab that has gone on
 
-They are open. All fail at 70b5b047, and nine also at 14b2d6fc. The other five may have had another schedule there, or may come from the fixes in between.
-Some may be W575, W576, W578 or an inherent limit, and some the checker's fault. Until each is traced, take it for the product's.
+It is open. Fourteen of a million simulated schedules failed at 70b5b047. A study of restores traced them all, and this is what is left.
 
-| Seed | Filter | The checker says | At 14b2d6fc |
-|---|---|---|---|
-| 90138380 | `abandoned_histories_come` | **A withdrawn run is searched** | Fails |
-| 90250010 | The same | The same | Fails |
-| 91532321 | The same | The same | Passes |
-| 90298104 | `no_scan_is` | **A withdrawn scan is adopted unasked** | Fails |
-| 91556686 | `earlier_release_wrote` | **A saved deposit is lost** | Fails |
-| 91559884 | `several_readings` | A recorded deposit is on no disk | Fails |
-| 92022798 | `no_run_loses` | A run has no reading | Passes |
-| 90220672 | The same | An answer is not exact | Passes |
-| 91736226 | `outlast_their_records` | The same | Passes |
-| 91722181 | The same | The directory lacks a confirmed context | Fails |
-| 91437395 | `begin_alike` | A context is lost | Fails |
-| 91273431 | `abandoned_histories_come` | A withdrawn run's file is not erased | Passes |
-| 90334314 | The same | A lab is not confirmed, as in W578 | Fails |
-| 91609129 | The same | The same | Fails |
+## How it shows
 
-## What we saw
+| Seeds | What happened | Now |
+|---|---|---|
+| 90138380 | A withdrawn run was searched | WR1, fixed |
+| 91532321, 90298104 | A node adopted a file whose run or scans were withdrawn | W572, fixed |
+| 91559884 | A recorded deposit was on no disk | W564, fixed |
+| 90334314, 91609129 | A lab was never confirmed | W578, fixed |
+| 91736226, 91722181 | A context was old, or did not follow its record | HI3, fixed |
+| 92022798 | A ledger lost a replaced deposit's withdrawal, and the run had no reading | Fixed: a start derives that withdrawal from the mark. JN1 is the rest |
+| 90220672, 91437395 | A replacement came back with an old context | W576, and HI1 is the rest |
+| 90250010, 91273431 | The simulated operator, and the checker, were wrong | [Corrected](../changed-tests.md) |
+| 91556686 | A node on an old disk takes the false records of a backup's tail of release 0.2 before it has heard its peer, which then drops four receipts | **Open** |
 
-We looked only at the first. After two restores of a lab's disks, a withdrawal waited for 10 s, while the same run was sent and replaced again. It was then confirmed just as its node began to withdraw the latest of those readings, which the directory still had as published.
+The dense plan `forks` still fails now and then. [The journal](../histories.md) has its figures and seeds. The simplest case is that one history withdraws a run's next reading, and its disk then erases another history's reading, which has the same digest and a receipt.
 
-## Tests
+## Cause
 
-Only those seeds: `SEEDS=N TRACE=1 cargo test -p spectramesh-lab --test simulation FILTER -- --nocapture`.
+A ledger does not say which history it belongs to, and a run's next reading has the same digest in every history.
 
 ## Proposed fix
 
-A review of 0.5.0 proposed this, and has not tried it. Trace each seed at 70b5b047, and save it as a scene before any change moves it. Then build the redesign of [family 1](../review-of-0.5.md#families-with-one-cause), and not one more mark for each seed. As for the losses. Confirm a withdrawal only when the directory has every reading of the run as withdrawn. As for the next row. Give every pass a deadline, and see [family 1](../review-of-0.5.md#families-with-one-cause).
+Terms and fences, and then a stored identity of runs.
+
+## Tests
+
+`an_abandoned_disk_erases_no_deposit_that_has_a_receipt`, in the simulation's `open_bugs.rs`, is expected to fail. Seed 91556686 of `earlier_release_wrote` has no scene yet.

@@ -1,20 +1,26 @@
-# WR3: After restores, a lab can search another reading of a file than the one with the receipt
+# WR3: A settlement can drop the reading of a run that has a receipt
 
 It is open. Found by the lab's simulation, in a study of restores at 98e6fd32.
 
 ## How it shows
 
-In 22 of 40,000 schedules with a restore of the directory and the lab's disks, the lab ended up searching another reading of a file than the one with a standing receipt.
-A prototype that fences abandoned disks had 23. That is twice as common as all failures together, and the simulation's checker does not look for it.
+In 22 of 40,000 schedules of `forks`, the lab ended up searching another reading of a file than the one with a standing receipt. The checker now fails on that.
+Of 19 such failures in 20,000 schedules, we traced four.
+
+- One was the check's own fault. It missed the receipts of files that were sent again to restore them.
+- In two the lab rightly asked which of two readings to keep. The simulated operator chose wrongly, since it knew no receipts of replaced runs.
+- One is the product's. Two histories differed at an earlier number, and had each given a later number to their own reading of one run. The operator chose by the first number, and the other reading was dropped with no word.
+
+With the first two corrected, none of 40,000 further schedules failed so.
 
 ## Cause
 
-It is not traced. The checker's `Disk::remembers` and `is_held` go by digest, so they take any reading of a file for the one with the receipt.
+Both readings have one digest, so `rescue_losers` takes the losing one for numbered already. The operator is shown only the first number that differs, which is JN61.
 
 ## Proposed fix
 
-Make the checker compare readings, and trace the schedules that then fail.
+It needs an identity of a reading that differs between histories, and so a new level.
 
 ## Tests
 
-There is none yet: only a count in a denser simulation, which is in no suite, shows it.
+`a_settlement_drops_no_reading_that_has_a_later_number`, in the simulation's `open_bugs.rs`, is expected to fail.

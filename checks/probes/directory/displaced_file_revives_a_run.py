@@ -1,6 +1,6 @@
 """W340: a file has lost its number in a restore, and the other history has its scans in another file.
-The node must not adopt it by itself, whether that deposit is live or withdrawn. If the two have other scans, it must.
-So it must beside a live deposit if the file is no converted run, since a plain upload may double a scan."""
+The node must not adopt it by itself, whether that deposit is live or withdrawn. Nor may it if the two have other scans, but
+`lab settle --adopt` must then number it, and ask otherwise."""
 import shutil
 
 from checks.harness.folders import copy_folder
@@ -47,8 +47,10 @@ def stage(withdraws: bool, shares_scans: bool = True, is_run: bool = True) -> st
         copy_folder(mesh.folder / "first" / lab["name"], lab["data_dir"])
         start(mesh, lab)
         until("the file has lost its number", lambda: listed(mesh, "set_aside") == 1 or listed(mesh, "deposits") == 2)
-        is_adopted = within(10, lambda: listed(mesh, "deposits") == 2)
-        return None if bool(is_adopted) != (shares_scans and (is_run or withdraws)) else f"the file is {'' if is_adopted else 'not '}adopted"
+        if within(10, lambda: listed(mesh, "deposits") == 2):
+            return "the file is adopted unasked"
+        is_adopted = mesh.run("lab", "settle", "--adopt", "--lab", "lab-0000").returncode == 0 and listed(mesh, "deposits") == 2
+        return None if is_adopted != shares_scans else f"the file is {'' if is_adopted else 'not '}adopted"
 
 
 def beside_a_live_deposit() -> str | None:

@@ -78,6 +78,7 @@ def stage(keeps_the_labs, lab_nodes):
         # Only the directory's file is on none of the lab's disks.
         numbers = [1, 2] if keeps_the_labs else [2, 1]
         if not keeps_the_labs:
+            until("the lab's file is adopted", lambda: (mesh.at_lab(0, "/v1/adoptions", b"")[1] or {}).get("deposits"))
             until("the lab's file has a new number", lambda: len((mesh.at_lab(0, "/v1/deposits")[1] or {}).get("deposits", [])) == 2)
         if receipt(mesh, files[1])["deposit"] != numbers[1]:
             return "the directory's file has the wrong number"

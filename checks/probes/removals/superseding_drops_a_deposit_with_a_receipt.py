@@ -46,7 +46,10 @@ with founded(OperatedMesh) as mesh:
     need("the receipt's number is another file's", taken["deposit"] == receipt["deposit"] and taken["digest"] != receipt["digest"])
     mesh.start(holder)
     rows = lambda: [(row["deposit"], row["digest"]) for row in (mesh.at_lab(holder, "/v1/deposits?confirmed=true")[1] or {}).get("deposits", [])]
-    is_kept = within(30, lambda: receipt["digest"] in dict(rows()).values())
+    until("the holder has caught up", rows)
+    # The curator is asked, since the command's file has the same scan.
+    adopts = lambda: mesh.at_lab(holder, "/v1/adoptions?accept_loss=true&beside=1", b"")[0] == 200
+    is_kept = within(30, adopts) and within(30, lambda: receipt["digest"] in dict(rows()).values())
     print("the receipt:", (receipt["deposit"], receipt["digest"]), "the list:", rows())
     print(*[line for line in (mesh.folder / f"{holder}.log").read_text().splitlines() if "superseded" in line])
 sys.exit(not is_kept)

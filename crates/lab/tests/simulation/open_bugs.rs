@@ -87,7 +87,7 @@ fn an_abandoned_machine_does_not_outrank_two_damaged_ledgers() {
     assert!(second != Some(digest(2)), "the abandoned history stands");
 }
 
-/// WR3, JN61. The operator is shown only the first number.
+/// WR3. The operator is shown only the first number.
 #[test]
 #[should_panic(expected = "the reading that has the receipt is dropped")]
 fn a_settlement_drops_no_reading_that_has_a_later_number() {

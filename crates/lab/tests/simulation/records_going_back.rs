@@ -3,7 +3,6 @@
 use spectramesh_lab::machine::{Fact, Health};
 
 use crate::files::digest;
-use crate::readings::reading;
 use crate::two_histories::{EMPTY, worlds};
 use crate::world::{Host, World, ms};
 
@@ -65,32 +64,30 @@ impl World {
     }
 }
 
-/// The first node comes back at each moment of the other two's pass, on a whole machine of a history that
-/// they have not had. It has lost something too, which it can report only once a peer has its records.
+/// Two nodes wait for the first to report a loss. It comes back on a whole machine of another history,
+/// and can then report nothing until a peer has its records.
 #[test]
 fn nodes_of_two_histories_do_not_wait_for_each_other_for_ever() {
-    for moment in (0..600).step_by(20) {
-        for mut world in worlds().filter(|it| it.nodes.len() == 3).take(3) {
-            let empty = world.copy_disks();
-            world.save([1]);
-            world.record_without_publishing(2);
-            let abandoned = world.copy_disks().remove(0);
-            world.go_back(EMPTY, Some(empty.clone()));
-            world.start_lab();
-            world.record_without_publishing(3);
-            world.go_back(EMPTY, None);
-            (0..3).for_each(|node| world.start_node(node));
-            world.run_for(ms(moment));
-            world.stop_node(0, false);
-            world.nodes[0].tip = abandoned.tip.clone();
-            world.nodes[0].disk = abandoned.clone();
-            world.nodes[0].disk.write_file(digest(9), Default::default());
-            world.nodes[0].tip.iter_mut().for_each(|it| it.withdrawn.push(1));
-            world.promises[0].asked_to_withdraw.insert(digest(1));
-            world.start_node(0);
-            world.run_for(ms(40_000));
-            assert!(world.directory.page(0).unwrap().is_confirmed, "the lab stays out");
-        }
+    for mut world in worlds().filter(|it| it.nodes.len() == 3) {
+        let empty = world.copy_disks();
+        world.save([1]);
+        world.record_without_publishing(2);
+        let mut abandoned = world.copy_disks().remove(0);
+        abandoned.tip.iter_mut().for_each(|it| it.withdrawn.push(1));
+        world.promises[0].asked_to_withdraw.insert(digest(1));
+        world.go_back(EMPTY, Some(empty));
+        world.start_lab();
+        world.record_without_publishing(3);
+        world.go_back(EMPTY, None);
+        world.cuts.insert((Host::Node(0), Host::Directory), world.now + ms(12_000));
+        world.nodes[0].tip = abandoned.tip.clone();
+        world.start_lab();
+        assert!(!world.directory.page(0).unwrap().is_confirmed, "the scene did not come about");
+        world.stop_node(0, false);
+        world.nodes[0].disk = abandoned;
+        world.start_node(0);
+        world.run_for(ms(40_000));
+        assert!(world.directory.page(0).unwrap().is_confirmed, "the lab stays out");
     }
 }
 
@@ -99,7 +96,9 @@ fn a_withdrawal_whose_replacement_stays_in_doubt_does_not_pass_for_a_curators() 
     for mut world in worlds().filter(|it| it.nodes.len() == 2) {
         world.save([1]);
         let (backup, earlier) = world.back_up_all();
-        world.replace(1, 2);
+        let link = world.link_to_file(1);
+        world.begin_replacing(0, link, 2, "");
+        world.run_until(|it| it.published().0 == 2);
         let (later, _) = world.back_up_all();
         world.go_back(later, earlier);
         world.start_node(0);
@@ -108,28 +107,5 @@ fn a_withdrawal_whose_replacement_stays_in_doubt_does_not_pass_for_a_curators() 
         world.start_lab();
         let is_damaged = world.first_machine().status().health == Health::Damaged;
         assert!(world.published().1.is_empty() || is_damaged, "nobody is told");
-    }
-}
-
-/// The second node's record is lost in a restore, while its reply is on the way.
-#[test]
-fn two_readings_that_race_around_a_restore_leave_no_deposit_lost() {
-    let is_plain = |it: &World| it.nodes.len() == 2 && it.labs.len() == 1 && it.slow_share == 0.0;
-    for mut world in (0..).map(World::new).filter(is_plain).take(1500) {
-        world.start_directory();
-        (0..2).for_each(|node| world.start_node(node));
-        world.run_for(ms(2000));
-        let (backup, _) = world.back_up_all();
-        (0..2).for_each(|node| world.deposit_as(node, digest(1), reading(node as u8)));
-        world.run_until(|it| !it.directory.present_history(0).is_empty());
-        world.nodes[1].paused_until = world.now + ms(2000);
-        world.directory.restore(backup);
-        world.directory.begin_era();
-        for _ in 0..80 {
-            world.run_for(ms(100));
-            let machines = world.nodes.iter().map(|it| &it.running.as_ref().unwrap().machine);
-            let mut rows = machines.flat_map(|it| it.list().unwrap_or_default());
-            assert!(!rows.any(|it| it.is_lost), "a deposit is called lost");
-        }
     }
 }
