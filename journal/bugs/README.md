@@ -193,16 +193,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W300 | [After an orderly shutdown, one replica that does not return stops all searches](W300-shutdown-needs-every-replica.md) |
 | W500 | [A lab's work for each change grows with its history](W500-a-labs-work-grows-with-its-history.md) |
 | W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
-| W564 | [After a restore, a node can list a deposit as lost while its peer has the file](W564-deposit-is-briefly-called-lost.md) |
-| W572 | [After a loss, a library can get a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
-| W578 | [A lab whose nodes come back with two histories can stay unconfirmed](W578-three-nodes-never-agree.md) |
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
 | W602 | [A lab that learns of half a million retirements at once is `stalled` for 10 s](W602-mass-of-retirements-stalls-a-lab.md) |
 | W650 | [A restarted directory of hundreds of keepers can need minutes to open](W650-wide-mesh-does-not-survive-a-restart.md) |
-| W651 | [Fourteen failed schedules of the third million are not traced](W651-failed-schedules-of-the-third-million.md) |
-| WR3 | [After restores, a lab can search another reading of a file than the one with the receipt](WR3-another-reading-than-the-receipts.md) |
+| W651 | [A disk of an abandoned history is merged into a lab that has gone on](W651-failed-schedules-of-the-third-million.md) |
+| WR3 | [A settlement can drop the reading of a run that has a receipt](WR3-another-reading-than-the-receipts.md) |
 
 ## Inherent limits
 
@@ -672,6 +669,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | H12 | [Another reading of a run passes for the lost deposit](H12-other-reading-mends-a-loss.md) |
 | H13 | [After a restore, `/v1/peaks` gave another file's peaks](H13-peaks-of-an-abandoned-number.md) |
 | H14 | [Mending a lab by a later copy of its disk undid a correction](H14-later-disk-undoes-a-correction.md) |
+| HI2 | [A replaced deposit's withdrawal outlasted its replacement, and nobody was told](HI2-withdrawal-outlasts-a-doubted-replacement.md) |
+| HI3 | [Records went back to a confirmed directory by a second way](HI3-records-go-back-by-a-second-way.md) |
 | I1, I2, K17 | [A blank was identified beside a rich run, and a swab's confident matches were wrong](I1-blank-is-identified-beside-a-rich-run.md) |
 | I3, I5, I6, K31 | [Wild types and known peptides were confident variants](I3-known-peptides-are-confident-variants.md) |
 | I4, I7, I8, I10, K27 | [Proteins were claimed without evidence of their own](I4-proteins-are-claimed-without-evidence.md) |
@@ -1098,11 +1097,14 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W551, W552, W553, W554, W555 | [What a lab did wrong when disks of an abandoned history came back](W551-keeping-erases-the-last-reading.md) |
 | W556, W557 | [A node adopted a reading that never had a number, and erased one that had](W556-another-reading-is-adopted.md) |
 | W558, W559, W560, W561, W562 | [What the million schedules at 14b2d6fc found and we fixed](W558-what-the-second-million-found.md) |
+| W564 | [After a restore, a node listed a deposit as lost while its peer had the file](W564-deposit-is-briefly-called-lost.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
+| W572 | [After a loss, a library got a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
 | W573, W574 | [Two more ways in which a restore undid a confirmed context in silence](W573-confirmed-context-is-undone.md) |
 | W576 | [A replacement that came back from a lost history missed a later correction](W576-returning-replacement-misses-a-correction.md) |
 | W577 | [A node on an abandoned disk had a published revival erased](W577-abandoned-disk-erases-a-revival.md) |
+| W578 | [A lab whose nodes came back with two histories stayed unconfirmed](W578-three-nodes-never-agree.md) |
 | WR1 | [A withdrawal that met a second one was confirmed, and the run stayed searched](WR1-withdrawal-trusts-another-request.md) |
 | WR2 | [A withdrawal at a peer that had not heard of an earlier one was confirmed, and a revival was published afterwards](WR2-second-race-of-withdrawals.md) |
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
