@@ -130,6 +130,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [query-costs.md](query-costs.md) | What a query and a hit cost outside the kernel, idle cores among dense labs, and link-time optimisation |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
 | [a-gateway-short-of-cpu.md](a-gateway-short-of-cpu.md) | Parsing gives way to all else, and a standing queue is refused at once |
+| [deadlines-where-the-researcher-sits.md](deadlines-where-the-researcher-sits.md) | How a request is dated, what the margin follows, and why handshakes give way |
 | [acceptance-without-the-directory.md](acceptance-without-the-directory.md) | How a gateway hears of an accepted loss in an outage, and what `chaos` still loses |
 | [slow-paths.md](slow-paths.md) | What `chaos` loses, by kind, and hedges for paths that are slow and never silent |
 | [what-failures-cost.md](what-failures-cost.md) | Starved tiers, kills and pauses on real processes, and the episodes that hold them to their goals |

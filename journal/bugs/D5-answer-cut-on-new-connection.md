@@ -1,7 +1,5 @@
 # D5: an answer on a new connection got 200 and half a body
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
-
 Found by the testers of 8bd944f.
 
 ## How it showed
@@ -83,7 +81,7 @@ A new connection does not show its rate, so the gateway must assume one.
 Refusing every answer beyond the room would close the bug. But then no deadline would get a program of 0.3.0, or `curl`, a full batch with `k` = 100 from an older kernel, nor a default batch with USIs.
 A 413 would have made clients of 0.3.0 split too, but a refusal must be 429 or 503.
 
-**So D5 stays as a limit for a link that is slower than assumed, or that stops** (`long_answer_is_cut_on_a_crawling_link.py`).
+**So D5 stayed as a limit for a link that is slower than assumed, or that stops** (`long_answer_is_cut_on_a_crawling_link.py`).
 
 The tests are `long_answer_is_cut_on_a_slow_link.py`, the last two in `gateway/deadline.rs`, and `a_batch_whose_answer_is_too_long_goes_on_in_parts_of_the_size_that_fits` in `client/tests/failover.rs`.
 The older test of round trips had 4,000 hits in 600 KB, which is now refused. It has the same bytes in 2,000 hits.
@@ -91,16 +89,12 @@ That was a mistake, which hid [X20](X20-slow-lab-gets-a-large-batch-refused.md).
 
 The cost falls only on answers beyond the room. A fast link's long answer is refused too, and the refused batch has spent its budget. A gateway's first default batch with long USIs can be refused if a lab stalls.
 
-## What is still open
+## The third fix: whole, or refused
 
-### How it shows
+A batch whose answer is longer than its socket's room is now refused with `fits`, whatever its deadline, and an answer that has been begun is never cut. The contract now allows that refusal.
 
-**A slow link.** A long answer gets `200 OK` and a cut body below 10 Mbit/s. The page of promises calls it a known issue, and that page lacks it.
+Two kinds of answer may still exceed the room. One is that of up to 1 MiB, since a default batch over 2,000 labs has 340 KB, and an older kernel's socket holds 320. The other is that for a single spectrum or sequence, which no client can split.
+Both are finished. To the researcher, a slow link then looks as it does for any answer. What is left is a gateway that is paused between two writes: [GA1](GA1-rest-of-an-answer-waits-for-a-paused-gateway.md).
 
-### Cause
-
-`LINK_NANOS_PER_BYTE` in `crates/node/src/gateway/deadline.rs` assumes a rate.
-
-### Proposed fix
-
-Refuse, with `fits`, any answer beyond the socket's room unless the link has shown its rate.
+The tests are the two probes of slow links, which now follow `fits` and need a whole answer, and `a_response_that_has_been_begun_is_finished` in `net/src/http/tests.rs`.
+The cost is that `curl` no longer gets a full batch with `k` = 100 from an older kernel by raising its deadline. It must accept gzip or send fewer spectra, unless the operator raises `net.core.wmem_max`.

@@ -1,10 +1,8 @@
 # F260: without a timer for its thread, a stopped gateway can answer late
 
-**It is open.** A review of 0.5.0 found that what was left can be cured, as [the end of this page](#what-is-still-open) says. The text up to there is older.
-
 Found by a developer, while fixing another bug.
 
-This bug is fixed on Linux, for which alone releases are built. It is what the fix of [D13](D13-stopped-gateway-answers-late.md) left.
+It is what the fix of [D13](D13-stopped-gateway-answers-late.md) left.
 
 ## How it showed
 
@@ -22,7 +20,7 @@ The kernel itself must interrupt the one thread that is about to write. POSIX ha
 On Linux, nothing that has a deadline is written without a timer. A gateway that is denied one refuses with 503 and names `ulimit -i`, and answers again once it has one. That is the cost.
 The probe first waited for an answer without a timer. It now takes that refusal too, and requires an answer once timers are allowed.
 
-A gateway that is built for another system still only looks at the clock. These were thought through:
+A gateway that was built for another system still only looked at the clock. These were thought through:
 
 | Idea | Why not |
 |---|---|
@@ -31,8 +29,5 @@ A gateway that is built for another system still only looks at the clock. These 
 | The same, with the signal blocked in all threads but one writer at a time | It is sound by POSIX. But one preempted writer would hold up every answer, and it rests on how each kernel signals a stopped process, which we have no such system to test |
 | Refusing every answer that has no timer | No gateway, and so no `demo`, would work on those systems |
 
-The third is the one to try, with such a machine at hand. FreeBSD has Linux's kind of timer, and would need only its own id for the thread.
-
-## What is still open
-
-Outside Linux, an ordinary pause can make a gateway answer late. The proposed fix is to refuse to run a gateway without a timer on any system.
+We took the last: a gateway on another system now refuses every search, and says why. The README asks for Linux, and no release is built for anything else. We have no such system, so that branch was not compiled or run.
+To lift it, the third is the one to try, with such a machine at hand. FreeBSD has Linux's kind of timer, and would need only its own id for the thread.

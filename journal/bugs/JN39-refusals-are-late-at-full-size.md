@@ -1,6 +1,6 @@
 # JN39: At the limit of load, refusals come after their deadline
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,10 +10,15 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 We infer that gateways on starved machines overran their margin of 70 ms.
 
-## Proposed fix
+## Fix
 
-Widen the margin with the gateway's measured lag, so that a partial answer leaves in time.
+A gateway that has stood still three times in 3 s keeps three such pauses between its cut-off and its last moment, so that a partial answer leaves in time. Every wait of a parsed batch now ends at that moment too.
+A queue whose pace shows that a body would wait for over 0.4 s refuses it at once (`gateway/turns.rs`). The run at full size has not been repeated.
 
 ## Tests
 
-There is none yet: it showed only at full size.
+The probe `starved_gateway_past_its_limit_over_tls`, the test of the margin in `deadline.rs`, and `past_the_limit_every_place_is_used_and_the_rest_is_refused_at_once` in `turns.rs`, which now counts the first two seconds too.
+
+## Cost
+
+A starved gateway's slow labs have less time: 742 ms of a second in place of 930, with pauses of 80 ms.

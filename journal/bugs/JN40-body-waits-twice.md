@@ -1,6 +1,6 @@
 # JN40: A busy gateway can refuse a request only after its deadline
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,10 +10,15 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 The deadline is known only once the body is parsed (`LONGEST_WAIT` in `crates/node/src/gateway/turns.rs`).
 
-## Proposed fix
+## Fix
 
-Give both waits one limit, and let a header name the deadline.
+Both waits share one limit of 500 ms, and end by the batch's deadline. The gateway finds `deadline_ms` in a plain body without parsing it. Our clients repeat it in a header when they send gzip.
+A body in gzip without that header is taken to have the usual deadline.
 
 ## Tests
 
-There is none yet: it was only read, and no probe is written yet.
+`both_waits_of_a_body_have_one_limit_and_end_by_its_deadline` in `turns.rs`, and `a_deadline_is_found_wherever_it_stands` in `request_body.rs`.
+
+## Cost
+
+One search for a text in each body.

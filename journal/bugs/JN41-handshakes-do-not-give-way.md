@@ -1,6 +1,6 @@
 # JN41: Over TLS, a gateway that is short of CPU replies seconds late
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,10 +10,18 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 Handshakes do not give way as parsing does.
 
-## Proposed fix
+Staged, it was a collapse. At five times its limit, a gateway that was starved by 65% answered nothing, and 99% of its refusals took up to 5.3 s.
+A refusal on an open connection costs a tenth of a search, and on a new one four tenths. Slow refusals made clients open new connections, which made them slower.
 
-Bound the queue of handshakes, and run W294's probe over TLS.
+## Fix
+
+Handshakes wait their turn, and they and parsing both give way until their thread is quiet (`net/http/tls_turns.rs`, `give_way.rs`). A body over TLS is read 64 KB at a time, and no longer a record at a time.
+[The journal](../deadlines-where-the-researcher-sits.md) has the figures, and what did not help. What is left is [GA2](GA2-sudden-flood-over-tls-is-refused-late.md).
 
 ## Tests
 
-There is none yet: it needs a flood over TLS, which was not run again.
+The probe `starved_gateway_past_its_limit_over_tls`, and the tests of `tls_turns.rs`.
+
+## Cost
+
+On a busy gateway a new connection waits longer for its handshake. A TLS connection that has carried a large body keeps a buffer of 64 KB, as a plain one does.

@@ -1,22 +1,22 @@
-# K43, K47, K48: Batches were late on busy machines, and large ones wait for a stopped node
+# K43, K47: Batches were late on busy machines
 
-They were found by the audit and by runs under overload. K48 is what [F942](F942-stopped-node-in-one-region-costs-a-deadline.md) left. They are open.
+They were found by the audit and by runs under overload.
 
 ## How it shows
 
 - K43: before 0.2.0, on [overloaded machines](../overload.md), up to thousands of searches got no reply in 5 s. The client was late too. A tester's overload of 0.3.0 on two cores did not show it, though 146 refusals came over 0.5 s late.
 - K47: [the audit](../last-check-0.3.md) had 45 late batches of 140 with seed 11, and 2 good ones of 6 with seed 19. Its own threads woke up to 250 ms late.
-- K48: after a node has stopped once, a batch of 40 spectra or more can wait 2 s for it at each leaf.
 
-## Suspected cause
+## Cause
 
-K43 and K47 have not been traced, and have no test, since nothing in those runs tells the mesh's delay from the machine's. For K48, a leaf bears twice as long a silence as the lab's latest long frame took (`search/leaf/window.rs`).
+Those runs cannot be traced any more, since nothing in them tells the mesh's delay from the client's. We staged the same conditions with the kernel's stamps, and the clients on cores of their own.
+0.5.0 then wrote no answer late. But at five times its limit, over TLS, it left 13 batches without a reply for 5 s, and refused 4,816 after their deadline. That is [JN41](JN41-handshakes-do-not-give-way.md).
+K47's late batches may have been the audit's own: on cores with a load of 90, the short promise check has no late answer by the kernel's stamps ([JN52](JN52-late-answers-fail-no-check.md)).
+
+## Fix
+
+That of JN41, and the margins of [JN38](JN38-answers-are-late-at-full-size.md) and [JN39](JN39-refusals-are-late-at-full-size.md).
 
 ## Tests
 
-There is none. For K48, we played the scene of `node_in_one_region_stops_often.py` with 16 stops, once with 10 batches of 50 spectra a second, and once with 40 of 100.
-All 819 answers covered the lab. F942 itself showed in under 1% of batches, so a longer run may be needed.
-
-## Proposed fix
-
-A review of 0.5.0 proposed this, and has not tried it. Judge by the kernel's time stamps, with the client on cores of its own. Check whether the hedges for overdue work have ended it.
+The probe `starved_gateway_past_its_limit_over_tls` fails on any late answer, and on any batch without a reply.

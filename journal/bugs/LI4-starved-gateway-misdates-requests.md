@@ -1,6 +1,6 @@
 # LI4: A gateway that is starved in pauses of under 100 ms answers late
 
-It is open. Found in 0.5.0 by the tester of the limits.
+Found in 0.5.0 by the tester of the limits.
 
 ## How it shows, and why
 
@@ -10,9 +10,16 @@ It is open. Found in 0.5.0 by the tester of the limits.
   The default deadline has a wider margin, and there 1 of 9 was late, by 3 ms. So this may be a part of the late answers at full size (JN38), but hardly all of them.
 - **Cause.** The kernel joins unread packets and dates them by the last. `crates/net/src/http/lapses.rs` makes up for that only after a gap of over `SHORTEST_LAPSE` (100 ms), while an answer may be begun 10 to 17.5 ms before its deadline (`node/gateway/deadline.rs`).
   It also remembers only the latest lapse, and sees none if just the connection's own thread stands still.
-- **A sound fix.** Date a request no later than the last moment at which its socket was known to be empty, or lower the shortest lapse to below the time that is kept for writing, and remember the lapses of the last minute.
-- **Probe.** `starved_gateway_misdates_requests.py`.
+
+## Fix
+
+A gateway looks at its clock every 5 ms, takes any gap of over 9 ms for a lapse, and remembers those of the last minute (`net/http/lapses.rs`). An answer keeps 10 ms in hand, so a shorter gap cannot make it late.
+A request is also dated no later than the moment at which its task was woken (`first_wake.rs`), which covers a thread that stands still alone. [The journal](../deadlines-where-the-researcher-sits.md) has the options.
 
 ## Tests
 
-[`starved_gateway_misdates_requests`](../../checks/probes/deadlines/starved_gateway_misdates_requests.py) is expected to fail.
+The probe `starved_gateway_misdates_requests`, `a_pause_of_a_few_dozen_milliseconds_counts_too` in `net/src/http/tests.rs`, and the tests of `lapses.rs`. No test stops one thread alone.
+
+## Cost
+
+An idle gateway uses 1.6% of a core, where it used 0.9%. A request that comes at the end of a pause loses that pause from its deadline.

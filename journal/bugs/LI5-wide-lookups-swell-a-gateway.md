@@ -1,6 +1,6 @@
 # LI5: Look-ups over a wide mesh take a gateway's memory without bound
 
-It is open. Found in 0.5.0 by the tester of the limits.
+Found in 0.5.0 by the tester of the limits.
 
 ## How it shows, and why
 
@@ -20,9 +20,21 @@ It is open. Found in 0.5.0 by the tester of the limits.
 - **Cause.** `labs_by_sequence` (`crates/node/src/gateway/lookup_endpoints.rs`) builds a `LabCount` with a `BTreeMap` of its own for every sequence and lab, some 350 bytes for a form of 13. Its `room` counts only the peptides' letters.
   Neither those rows, nor the labs' counts that wait, nor the JSON while it is written, are claimed from the researcher's share. `Turns::go_on` (`turns.rs`) takes no shared turn, so any number of researchers write at once.
   It has no deadline either, so each answer is first written in full, for a second or two, and then thrown away as late or too long. Sightings go the same way (`sightings_endpoint.rs`).
-- **A sound fix.** Work out the answer's size from the counts, and claim it, or refuse with `fits`, before any row is built. Write the JSON straight from the counts. Let `go_on` take a shared turn, and end at the deadline.
-- **Probe.** `wide_lookups_swell_a_gateway.py`, also with `capped` and `many`.
+
+## Fix
+
+- The labs' replies are claimed from the researcher's share before the coordinator keeps them, hits as well as counts (`gateway/answer_room.rs`). A reply without room refuses its batch at once.
+- An answer is claimed as it is written, three times over. After each lab its whole size is projected, and a batch that would not fit its socket, 24 MiB or its deadline is refused with `fits`.
+- A look-up's JSON is written straight from the counts (`lab_counts.rs`), and contexts are written one at a time.
+- Long answers take a turn that all researchers share, and every wait ends at the deadline.
+- Sightings, searches, identifications, the page's bundles, lists of retirements, digests and q-values claim their answers first. Peaks need no claim, since a reply has only the prepared ones.
+- An aggregator held up to 16 MB of counts for each look-up, and could queue 256 MB for each parent. It now passes counts on at 1 MB, and reports labs as `overloaded` beyond a backlog of 48 MiB for one parent, or 96 MiB for all (`node/driver.rs`).
 
 ## Tests
 
-[`wide_lookups_swell_a_gateway`](../../checks/probes/floods/wide_lookups_swell_a_gateway.py) is expected to fail.
+The probes `wide_lookups_swell_a_gateway` and `lookups_of_many_forms_swell_no_node`. The second pauses the gateway as well, and ends with `spectramesh lookup`, which must get every form. The unit tests are in `answer_room.rs`.
+Sightings, contexts and lists of retirements take the same path, and were not staged at ten times their size.
+
+## Cost
+
+A look-up whose answer has over 24 MiB, or more than its socket holds, is now refused with `fits`. Up to 64 MB were sent before, when they did not kill the gateway.

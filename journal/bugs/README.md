@@ -41,10 +41,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO9 | [Just after a failed upload, a late `--replace` erases a later deposit](CO9-failed-upload-lets-a-late-replace-through.md) |
 | CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
 | CO16 | [A lab that has ever had a retirement can be `unproven` for 2 s whenever the directory restarts](CO16-old-retirement-makes-a-lab-unproven.md) |
-| D5 | [an answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | DF2 | [`extend-tokens NAME` extends a login's token beyond its row's date](DF2-extend-tokens-passes-a-rows-date.md) |
 | DF3 | [`lab watch` can convert a `.wiff2` run while its data are still being written](DF3-growing-wiff2-counts-as-settled.md) |
-| F260 | [without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F340 | [far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | F741 | [a far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
@@ -61,6 +59,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | FI7 | [Runs that are not DIA are refused as DIA](FI7-sound-runs-are-refused-as-dia.md) |
 | FI10 | [The Parquet tables of QPX and OpenMS are read in part, so a decoy or another run's match can be saved](FI10-nested-parquet-tables-are-read-in-part.md) |
 | FI11 | [A run of negative ions is saved as positive](FI11-negative-ions-are-saved-as-positive.md) |
+| GA1 | [An answer beyond a small socket comes late if its gateway is paused](GA1-rest-of-an-answer-waits-for-a-paused-gateway.md) |
+| GA2 | [The first refusals of a sudden flood over TLS are late](GA2-sudden-flood-over-tls-is-refused-late.md) |
 | HA1 | [A few withdrawn scans come back among many others if their heights are rounded to two or three digits](HA1-few-scans-with-rough-heights-come-back.md) |
 | HA2 | [A later version of a library revives the scans that a replacement took out of it](HA2-later-version-revives-what-a-replacement-took-out.md) |
 | HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
@@ -95,10 +95,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN34 | [The page shows no error if its gateway goes while it loads](JN34-failed-load-shows-no-error.md) |
 | JN35 | [After a power cut that damages a ledger, a lab can need its curator although nothing was lost](JN35-damaged-ledger-needs-a-curator.md) |
 | JN37 | [The directory's memory grows with each withdrawal and login, for good](JN37-directory-grows-with-logins.md) |
-| JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
-| JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
-| JN40 | [A busy gateway can refuse a request only after its deadline](JN40-body-waits-twice.md) |
-| JN41 | [Over TLS, a gateway that is short of CPU replies seconds late](JN41-handshakes-do-not-give-way.md) |
 | JN42 | [At full size, 0.5.0 had fewer good batches than the release before it](JN42-full-size-may-have-regressed.md) |
 | JN43 | [At full size, a receipt takes seconds, or the deposit gets 503](JN43-receipts-are-slow-at-full-size.md) |
 | JN44 | [During an upgrade that changes the readers, a lab can refuse sound files with 503](JN44-two-readers-race-in-an-upgrade.md) |
@@ -108,7 +104,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN49 | [`status` calls a replica well although its log's file hangs](JN49-status-misses-a-hanging-log.md) |
 | JN50 | [Clients stay at a gateway that reaches only some labs](JN50-clients-stay-at-a-partly-cut-gateway.md) |
 | JN51 | [The documents promise some things that do not hold](JN51-documents-promise-too-much.md) |
-| JN52 | [A late answer fails neither the short promise check nor any upgrade's](JN52-late-answers-fail-no-check.md) |
 | JN53 | [The code of 0.5.0 has not had the long checks](JN53-long-checks-did-not-run.md) |
 | JN54 | [Bugs that only a seed of the simulation shows have no lasting test](JN54-seeds-are-not-kept-as-scenes.md) |
 | JN55 | [The lab's simulation excuses more than it did](JN55-simulation-was-eased.md) |
@@ -124,7 +119,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | K30 | [Faulty memory can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
 | K39 | [A faulty or hostile aggregator can forge hits, and search under any researcher's name](K39-aggregator-can-forge-hits.md) |
 | K41 | [A daily budget is granted again after a cut or a lost disk](K41-budget-is-granted-again.md) |
-| K43, K47, K48 | [Batches were late on busy machines, and large ones wait for a stopped node](K43-late-batches.md) |
+| K48 | [A large batch can wait for a stopped node](K48-large-batch-waits-for-a-stopped-node.md) |
 | K49 | [The target's full load is not carried](K49-full-load-is-not-carried.md) |
 | K50, K51 | [A gateway's quota refuses more than it must](K50-quota-refuses-too-much.md) |
 | K52, K53 | [Healthy labs are dropped after a repair, or while other nodes fail](K52-healthy-labs-are-dropped.md) |
@@ -133,10 +128,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | K92 | [A new leader forgot which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
-| LI3 | [Over TLS, a request's deadline begins only when its first 16 KB have come](LI3-first-tls-record-delays-the-deadline.md) |
-| LI4 | [A gateway that is starved in pauses of under 100 ms answers late](LI4-starved-gateway-misdates-requests.md) |
-| LI5 | [Look-ups over a wide mesh take a gateway's memory without bound](LI5-wide-lookups-swell-a-gateway.md) |
-| LI6 | [A full port resets connections in the middle of a search, while thousands are idle](LI6-full-port-drops-running-searches.md) |
 | LM1 | [A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts](LM1-removal-misses-a-cut-off-gateway.md) |
 | LM2 | [A researcher who may search a lab can read most of its contexts](LM2-researcher-reads-most-contexts.md) |
 | LM3 | [New gateways still get the precursor bins of a withdrawn deposit](LM3-bins-outlast-a-withdrawal.md) |
@@ -278,6 +269,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | D2 | [an idle mesh refused most batches after a hiccup](D2-cut-outlives-its-cause.md) |
 | D3 | [refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
 | D4 | [a slow lab that stopped held every look-up and costly search for 20 s](D4-stopped-slow-lab.md) |
+| D5 | [an answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | D6 | [a paused gateway answered late over TLS](D6-paused-gateway-late-over-tls.md) |
 | D7 | [a leaf with slow links to its labs was never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D8 | [asking one slow lab by name got others refused](D8-one-slow-lab-gets-others-refused.md) |
@@ -363,6 +355,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | F234 | [an election in the directory cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F250 | [a healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [a node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |
+| F260 | [without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F261 | [a blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
 | F310 | [after an upgrade, the same command published a withdrawn file again](F310-withdrawn-old-deposit-returns.md) |
 | F311 | [a place in the file stood in for a doubtful scan](F311-place-beats-a-doubtful-scan.md) |
@@ -697,7 +690,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
 | JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
+| JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
+| JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
+| JN40 | [A busy gateway can refuse a request only after its deadline](JN40-body-waits-twice.md) |
+| JN41 | [Over TLS, a gateway that is short of CPU replies seconds late](JN41-handshakes-do-not-give-way.md) |
 | JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
+| JN52 | [A late answer fails neither the short promise check nor any upgrade's](JN52-late-answers-fail-no-check.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt, and nothing named it](K2-settling-drops-a-receipt.md) |
 | K3 | [a lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
@@ -722,6 +720,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | K36 | [A node forgot a confirmed block, and gave hits](K36-node-forgets-a-block.md) |
 | K38 | [Guessed thresholds gave away sums of another researcher's scores](K38-guesses-give-away-sums-of-scores.md) |
 | K42, X10 | [Searches took a lab or a gateway past its memory](K42-searches-exhaust-memory.md) |
+| K43, K47 | [Batches were late on busy machines](K43-late-batches.md) |
 | K44 | [One clean restart stopped a directory that had a replica down](K44-one-restart-stops-the-directory.md) |
 | K46 | [After any withdrawal, `lab watch` holds nearly every file](K46-one-withdrawal-holds-every-file.md) |
 | K55 | [`--replace=N` withdraws a lost run of 0.2.0 that has only the same name](K55-replace-takes-a-lost-namesake.md) |
@@ -774,6 +773,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
 | LI1, CO15 | [The scans of a large withdrawn deposit come back](LI1-large-withdrawn-deposit-comes-back.md) |
 | LI2 | [Withdrawing a large deposit kills a node with little memory, and again at every start](LI2-withdrawal-kills-a-small-node-for-good.md) |
+| LI3 | [Over TLS, a request's deadline begins only when its first 16 KB have come](LI3-first-tls-record-delays-the-deadline.md) |
+| LI4 | [A gateway that is starved in pauses of under 100 ms answers late](LI4-starved-gateway-misdates-requests.md) |
+| LI5 | [Look-ups over a wide mesh take a gateway's memory without bound](LI5-wide-lookups-swell-a-gateway.md) |
+| LI6 | [A full port resets connections in the middle of a search, while thousands are idle](LI6-full-port-drops-running-searches.md) |
 | LI7 | [A lab of under a million spectra on a thin line is missing for 8 to 10 s after any restart, even the directory's](LI7-outline-keeps-a-thin-lab-out.md) |
 | LI8 | [The sightings of one common spectrum kill a lab](LI8-sightings-pass-a-labs-memory.md) |
 | LI9 | [Spectra at the limit of peaks take a small node far beyond its memory, and it then refuses every deposit](LI9-long-spectra-pass-a-labs-memory.md) |

@@ -2,43 +2,13 @@
 Retry-After. Since b92bc70 a gateway also sends `200 OK` and then drops the connection in mid-body, and promises.md calls that a refusal.
 It needs no slow link. A default search of 200 spectra on a new connection, from 40 ms away, is cut whenever it has waited for a stalled
 lab, because a new socket takes far less at once than the 512 KB that the gateway's margin assumes. Needs `unshare`, `ip` and /dev/net/tun."""
-import fcntl, http.client, json, os, queue, signal, ssl, struct, subprocess, sys, threading, time
+import http.client, json, os, signal, ssl, sys, time
 
 from collections import Counter
 from checks.harness.nodes import setting
 from checks.harness.scene import reconfigure, staged
-from checks.harness.verdict import unstaged, until
-
-ROUND_TRIP = 0.04
-
-if sys.argv[1:] != ["inside"]:
-    if subprocess.run(["unshare", "-rn", "true"]).returncode:
-        unstaged("no network namespace can be made")
-    os.execvp("unshare", ["unshare", "-rn", sys.executable, *sys.orig_argv[1:], "inside"])
-
-
-def lay_line():
-    """What is sent to 10.9.0.2 comes back from there half a round trip later. No packet is lost, and the rate is not limited."""
-    line, packets = os.open("/dev/net/tun", os.O_RDWR), queue.SimpleQueue()
-    fcntl.ioctl(line, 0x400454CA, struct.pack("16sH", b"line", 0x1001))
-    for command in ["link set lo up", "addr add 10.9.0.1/24 dev line", "link set line txqueuelen 5000 up"]:
-        subprocess.run(["ip", *command.split()], check=True)
-
-    def take():
-        while True:
-            packet = os.read(line, 2000)
-            packets.put((time.monotonic() + ROUND_TRIP / 2, packet))
-
-    def give():
-        while True:
-            due, packet = packets.get()
-            if (wait := due - time.monotonic()) > 0:
-                time.sleep(wait)
-            if packet[0] >> 4 == 4:
-                os.write(line, packet[:12] + packet[16:20] + packet[12:16] + packet[20:])
-
-    for work in (take, give):
-        threading.Thread(target=work, daemon=True).start()
+from checks.harness.verdict import until
+from checks.probes.kits.far_line import lay_line
 
 
 def spectra_of(path):
@@ -49,7 +19,7 @@ def spectra_of(path):
                "mz": [float(peak[0]) for peak in peaks], "intensity": [float(peak[1]) for peak in peaks]}
 
 
-lay_line()
+lay_line(round_trip=0.04)
 with staged("--labs", 8, "--spectra-per-lab", 50000, "--wan", "global") as mesh:  # The README's mesh.
     gateway = mesh.nodes("gateway")[0]
     port = int(setting(gateway, "http_listen").split(":")[1])

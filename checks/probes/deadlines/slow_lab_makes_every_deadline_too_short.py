@@ -1,7 +1,8 @@
 """COVER-5: "A slow lab or thin region is `overloaded` alone. Nobody is refused for it." TIME-2: a refusal says what to change.
 
-A gateway has the socket buffers of an older kernel. A batch with k = 50 is answered while all labs are quick. Then one lab's link gets thin. The gateway waits
-for that lab until no time is left for the answer, and refuses with the advice to raise the deadline. With `control` the link stays fast. Needs `cc`."""
+A gateway has the socket buffers of an older kernel. A batch with k = 35, whose answer is thrice what its socket holds, is answered while all labs are quick.
+Then one lab's link gets thin. The gateway waits for that lab until no time is left for the answer, and refuses with the advice to raise the deadline.
+With `control` the link stays fast. Needs `cc`."""
 import http.client
 import json
 import socket
@@ -34,7 +35,7 @@ with staged("--labs", 3, "--lab-sizes", "3x30000", "--network-faults") as mesh:
         connection.sock = link = socket.socket()
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)  # Packets as on a real path.
         link.connect((address.hostname, address.port))
-        request = {"spectra": spectra, "k": 50, "precursor_da": 20, "deadline_ms": deadline_ms}
+        request = {"spectra": spectra, "k": 35, "precursor_da": 20, "deadline_ms": deadline_ms}
         connection.request("POST", "/v1/search", json.dumps(request), {"Authorization": f"Bearer {mesh.token(0)}"})
         body = json.load(reply := connection.getresponse())
         print(f"{deadline_ms} ms: {reply.status} after {time.monotonic() - began:.1f} s:", body.get("detail") or body["coverage"]["missing"])

@@ -2,7 +2,7 @@
 
 A gateway is starved as a container's CPU limit or a busy host starves it: it stands still for 80 ms of every 100. Researchers send full batches in plain HTTP
 at 10 Mbit/s, with deadlines of about 400 ms, and one lab stalls, so that each batch runs to its cut-off. The kernel joins the packets that come while the
-gateway stands, and dates them by the last, and the gateway makes up only for pauses of over 100 ms. The way back is loopback, and the kernel dates the answer.
+gateway stands, and dates them by the last, and 0.5.0 made up only for pauses of over 100 ms. The way back is loopback, and the kernel dates the answer.
 With `control` the gateway is not starved. With `at-once` it is, and each request comes in one piece. Both must pass."""
 import json
 import multiprocessing
@@ -61,5 +61,6 @@ answered = sorted(round(1000 * over) for status, over in outcomes if status == 2
 late = [over for over in answered if over > 2]
 print(f"{len(answered)} of {ROUNDS} answered, {len(late)} after the deadline; ms after it: {answered}")
 if not late:
-    need("a fifth of the batches are answered, near their cut-off", sum(over > -150 for over in answered) >= ROUNDS // 5)
+    # A gateway that lags stops waiting after half of the deadline.
+    need("a fifth of the batches are answered, near their cut-off", sum(over > -300 for over in answered) >= ROUNDS // 5)
 sys.exit(bool(late))

@@ -5,6 +5,9 @@ import http.client
 import json
 import socket
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from checks.harness.machine import compile_library
@@ -25,7 +28,16 @@ int setsockopt(int socket, int level, int name, const void *value, socklen_t siz
 """
 
 
-def is_an_answer_cut(deadline_ms: int, bytes_per_s: float, tries: int) -> bool:
+class Read(NamedTuple):
+    status: int
+    received: int
+    length: int
+    fits: int | None
+
+
+@contextmanager
+def behind_small_buffers() -> Iterator[tuple[dict[str, Any], Callable[..., Read]]]:
+    """The gateway, and a search for 100 hits of each of so many spectra. It calls `meanwhile` once the answer has begun."""
     with staged("--labs", 1, "--spectra-per-lab", 50000) as mesh:
         gateway, shim = mesh.nodes("gateway")[0], mesh.folder / "small_buffers.so"
         compile_library(shim, SMALL_BUFFERS)
@@ -33,29 +45,37 @@ def is_an_answer_cut(deadline_ms: int, bytes_per_s: float, tries: int) -> bool:
         gateway["argv"] = ["env", f"LD_PRELOAD={shim}", *gateway["argv"]]
         mesh.restart(gateway)
         until_healthy(gateway)
-        address, spectra = urlsplit(gateway["status_url"]), noise(200)
+        address = urlsplit(gateway["status_url"])
 
-        def search(deadline_ms: int, bytes_per_s: float) -> tuple[int, int, int]:
+        def search(spectra: int, deadline_ms: int, bytes_per_s: float, meanwhile: Callable[[], object] = lambda: None) -> Read:
             connection = http.client.HTTPConnection(address.netloc)
             connection.sock = link = socket.socket()
             link.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)  # Packets and a window as on a real path.
             link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32 << 10)
             link.connect((address.hostname, address.port))
-            request = {"spectra": spectra, "k": 100, "precursor_da": 20, "deadline_ms": deadline_ms}
+            request = {"spectra": noise(spectra), "k": 100, "precursor_da": 20, "deadline_ms": deadline_ms}
             connection.request("POST", "/v1/search", json.dumps(request), {"Authorization": f"Bearer {mesh.token(0)}"})
-            reply, received = connection.getresponse(), 0
+            reply, body = connection.getresponse(), b""
             length = reply.length or 0
+            meanwhile()
             try:
                 while piece := reply.read(16 << 10):
-                    received += len(piece)
+                    body += piece
                     time.sleep(len(piece) / bytes_per_s)
             except ConnectionError:
                 pass
-            print(f"with deadline_ms {deadline_ms}: status {reply.status}, and {received} of {length} bytes")
-            return reply.status, received, length
+            print(f"{spectra} spectra with deadline_ms {deadline_ms}: status {reply.status}, and {len(body)} of {length} bytes")
+            return Read(reply.status, len(body), length, json.loads(body).get("fits") if reply.status == 503 else None)
 
-        status, received, length = search(20000, 1.25e6)
-        if status != 200 or received < length or length < 2e6:
+        yield gateway, search
+
+
+def is_an_answer_cut(deadline_ms: int, bytes_per_s: float, tries: int) -> bool:
+    """A full batch may be refused, if one of the size that the refusal names is answered."""
+    with behind_small_buffers() as (_, search):
+        control = search(60, 20000, 1.25e6)
+        if control.status != 200 or control.received < control.length or control.length < 6e5:
             unstaged("the control, which has time enough, got no long and whole answer")
-        outcomes = [search(deadline_ms, bytes_per_s) for _ in range(tries)]
-    return any(received < length for _, received, length in outcomes)
+        reads = [search(200, deadline_ms, bytes_per_s) for _ in range(tries)]
+        parts = [search(read.fits, 20000, bytes_per_s) for read in reads if read.fits]
+    return any(read.received < read.length for read in reads + parts) or any(part.status != 200 for part in parts)

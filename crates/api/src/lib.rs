@@ -59,7 +59,7 @@ pub use question::{Answer, DepositName, Question, Replace};
 pub use refusal::Refusal;
 pub use renumbering::{Renumbered, RenumberedRequest};
 pub use request::{
-    Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
+    DEADLINE_MS, Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, NAMED_ONLY, QuerySpectrum, SearchRequest,
 };
 pub use retired::{MAX_LISTED_RETIREMENTS, RetiredList, RetiredRequest};

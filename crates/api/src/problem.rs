@@ -29,7 +29,7 @@ pub struct Problem {
     /// With a 412 for a correction: the context that the deposit has now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub present: Option<Box<PresentContext>>,
-    /// With a 503 for an answer that was too long to be written in time: how many spectra or sequences
+    /// With a 503 for an answer that was too long to be held, or written in time: how many spectra or sequences
     /// to send at once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fits: Option<u16>,

@@ -20,6 +20,9 @@ pub const MAX_DEADLINE_MS: u64 = 60_000;
 /// A header of a search whose hits are to be identified. Hits that name no peptide are then left
 /// out, and take no other lab's place among the k best.
 pub const NAMED_ONLY: &str = "spectramesh-named-only";
+/// A header that repeats the `deadline_ms` of a body in gzip. A gateway that has no time to inflate
+/// the body can then still refuse it by its deadline.
+pub const DEADLINE_MS: &str = "spectramesh-deadline-ms";
 
 const DEFAULT_DEADLINE_MS: u64 = 1000;
 

@@ -103,7 +103,8 @@ impl Gateways {
             .header(CONTENT_TYPE, "application/json")
             .timeout(request.timeout());
         if body.is_gzip {
-            post = post.header(CONTENT_ENCODING, "gzip");
+            let deadline_ms = request.options.deadline().as_millis().to_string();
+            post = post.header(CONTENT_ENCODING, "gzip").header(api::DEADLINE_MS, deadline_ms);
         }
         if request.is_named_only() {
             post = post.header(api::NAMED_ONLY, "true");

@@ -143,7 +143,11 @@ impl FrameSender {
 
     /// Whether frames are waiting for the writer's task to run.
     pub fn has_queued(&self) -> bool {
-        self.outbox().queue.lock().line.bytes() > 0
+        self.queued_bytes() > 0
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.outbox().queue.lock().line.bytes()
     }
 
     /// Ends the connection in both directions. Frames already queued are still delivered.

@@ -110,6 +110,11 @@ impl StripedSender {
         self.stripes[0].version()
     }
 
+    /// A frame that goes on two stripes counts twice.
+    pub fn queued_bytes(&self) -> usize {
+        self.stripes.iter().map(FrameSender::queued_bytes).sum()
+    }
+
     pub fn set_doubled(&self, is_doubled: bool) {
         self.is_doubled.store(is_doubled, Relaxed);
     }

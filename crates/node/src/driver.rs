@@ -21,6 +21,15 @@ const OFFENCES_KEPT: Duration = Duration::from_secs(600);
 /// Over a round trip of at least this, each frame is sent on two stripes.
 const TWO_COPIES_FROM: Duration = Duration::from_millis(120);
 
+/// What may wait to be sent to one parent, and to all, before look-ups lose their counts. Nothing
+/// else bounds those: every lab below may send a megabyte for each look-up.
+const BACKLOG_FOR_ONE: usize = 48 << 20;
+const BACKLOG_FOR_ALL: usize = 96 << 20;
+/// A parent with less keeps up, and must not suffer for those that do not.
+const SHORT_BACKLOG: usize = 2 << 20;
+/// Counts of this size take no more than the hits of an ordinary batch.
+const FEW_COUNT_BYTES: usize = 16 << 10;
+
 /// A gateway's or an aggregator's state.
 pub trait Machine: Send + 'static {
     fn node(&mut self) -> &mut impl ParentNode;
@@ -292,6 +301,22 @@ impl Driver<Aggregator> {
 }
 
 impl<M: Machine> State<M> {
+    fn shed_counts_beyond_backlog(&self, parent: ParentId, messages: &mut [Up]) {
+        let mut added = 0;
+        for message in messages {
+            let Up::Reply(reply) = message else { continue };
+            if reply.count_bytes() <= FEW_COUNT_BYTES {
+                continue;
+            }
+            let own = added + self.parents.get(&parent).map_or(0, StripedSender::queued_bytes);
+            let all = added + self.parents.values().map(StripedSender::queued_bytes).sum::<usize>();
+            if own > BACKLOG_FOR_ONE || own > SHORT_BACKLOG && all > BACKLOG_FOR_ALL {
+                reply.shed_counts();
+            }
+            added += reply.count_bytes();
+        }
+    }
+
     fn carry_out(&mut self, command: Command) {
         match command {
             Command::SendDown(child, messages) => {
@@ -311,7 +336,8 @@ impl<M: Machine> State<M> {
                 }
                 link.sender.send(parts);
             }
-            Command::SendUp(parent, messages) => {
+            Command::SendUp(parent, mut messages) => {
+                self.shed_counts_beyond_backlog(parent, &mut messages);
                 if let Some(sender) = self.parents.get_mut(&parent) {
                     sender.send(vec![wire::encode_from_aggregator(&messages, sender.version())]);
                 }

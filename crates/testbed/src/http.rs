@@ -21,7 +21,10 @@ use rustls::{ClientConfig, RootCertStore};
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
-pub struct Http(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
+pub struct Http {
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pub(crate) tls: Arc<ClientConfig>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Reply {
@@ -66,7 +69,8 @@ impl Http {
         connector.enforce_http(false);
         let mut client = Client::builder(TokioExecutor::new());
         client.pool_idle_timeout(IDLE_LIMIT).pool_timer(TokioTimer::new());
-        Http(client.build((connector, tls).into()))
+        let tls = Arc::new(tls);
+        Http { client: client.build((connector, tls.clone()).into()), tls }
     }
 
     pub async fn get(&self, url: &str, token: &str, limit: Duration) -> Result<Reply, NoReply> {
@@ -127,7 +131,7 @@ impl Http {
         request: hyper::http::Result<Request<Full<Bytes>>>,
         limit: Duration,
     ) -> Result<Reply, NoReply> {
-        within(limit, async { Reply::read(self.0.request(request?).await?).await }).await
+        within(limit, async { Reply::read(self.client.request(request?).await?).await }).await
     }
 }
 

@@ -17,11 +17,14 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::expiry::{Gatherer, NextExpiry, TakenBack};
+use super::first_wake::FirstWake;
 use super::lapses::Lapses;
+use super::progress::{RecordFraming, SharedProgress};
 use super::unsent::{MemoryGuard, Unsent};
 use crate::congestion::BbrRestarts;
 
-/// An extension of every request. Where the kernel dates no packets, it is when they were read.
+/// An extension of every request: when its first byte came. Where the kernel dates no packets, it is
+/// when they were read.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival(pub Instant);
 
@@ -54,7 +57,12 @@ pub(crate) struct TimestampedStream {
     socket: TcpStream,
     /// The next bytes may be a new request's.
     is_between_bursts: bool,
-    latest: Arc<Mutex<Arrival>>,
+    progress: SharedProgress,
+    wake: FirstWake,
+    /// If bytes came while the connection waited to be accepted: when that wait began.
+    queued: Option<Instant>,
+    /// During a TLS handshake.
+    records: Option<RecordFraming>,
     lapses: Option<Arc<Mutex<Lapses>>>,
     /// When the last burst was answered, or `None` until it has been.
     answered: Option<Instant>,
@@ -67,31 +75,42 @@ pub(crate) struct TimestampedStream {
 }
 
 impl TimestampedStream {
-    /// Also returns where the latest burst's arrival can be read.
+    /// The port has known of this connection since `queued`.
     pub fn new(
         socket: TcpStream,
+        queued: Instant,
+        progress: SharedProgress,
         lapses: Option<Arc<Mutex<Lapses>>>,
-    ) -> (TimestampedStream, Arc<Mutex<Arrival>>) {
-        let latest = Arc::new(Mutex::new(Arrival(Instant::now())));
-        (
-            TimestampedStream {
-                restarts: BbrRestarts::of(&socket),
-                socket,
-                is_between_bursts: true,
-                latest: latest.clone(),
-                lapses,
-                answered: None,
-                latest_delay: Duration::ZERO,
-                earlier_delays: Duration::ZERO,
-                gatherer: Gatherer::default(),
-                unsent: Unsent::default(),
-            },
-            latest,
-        )
+    ) -> TimestampedStream {
+        let has_bytes = receive_timestamped(&socket, &mut [0], MsgFlags::MSG_PEEK).is_ok();
+        TimestampedStream {
+            restarts: BbrRestarts::of(&socket),
+            socket,
+            is_between_bursts: true,
+            progress,
+            wake: FirstWake::default(),
+            queued: has_bytes.then_some(queued),
+            records: None,
+            lapses,
+            answered: None,
+            latest_delay: Duration::ZERO,
+            earlier_delays: Duration::ZERO,
+            gatherer: Gatherer::default(),
+            unsent: Unsent::default(),
+        }
     }
 
-    /// Call it as the handshake ends, and say whether the client waits for our last message.
-    pub fn handshake(&self, is_client_waiting: bool) -> Handshake {
+    /// Waits for the client's first bytes.
+    pub async fn begin_handshake(&mut self) -> io::Result<()> {
+        self.records = Some(RecordFraming::default());
+        self.socket.readable().await
+    }
+
+    pub fn end_handshake(&mut self, tls: &rustls::ServerConnection) -> Handshake {
+        let is_inside_record = self.records.take().is_some_and(|it| it.is_inside_record());
+        self.progress.lock().end_handshake(is_inside_record || !tls.wants_read());
+        // Since version 1.3 the client speaks last, and asks without waiting for another word.
+        let is_client_waiting = tls.protocol_version() == Some(rustls::ProtocolVersion::TLSv1_2);
         let last = if is_client_waiting { self.latest_delay } else { Duration::ZERO };
         Handshake { delay: self.earlier_delays + last, ended: Instant::now() }
     }
@@ -130,19 +149,23 @@ impl TimestampedStream {
 
     /// Waits for a burst, and dates it.
     fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let (now, waited) = loop {
-            ready!(self.socket.poll_read_ready(context))?;
+        let (now, waited, woken) = loop {
+            let (readiness, woken) =
+                ready!(self.wake.poll(context, |context| self.socket.poll_read_ready(context)));
+            readiness?;
             // In this order, so that losing the core in between makes a request older, not newer.
             match (Instant::now(), self.socket.try_io(Interest::READABLE, || self.waited())) {
                 (_, Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
-                (now, waited) => break (now, waited?),
+                (now, waited) => break (now, waited?, woken),
             }
         };
         let stamp = now.checked_sub(waited).unwrap_or(now);
-        let earliest = self.lapses.as_ref().map_or(stamp, |lapses| lapses.lock().earliest(stamp));
+        // The stamp is that of the last piece that came before this task ran.
+        let seen = self.queued.take().or(woken).map_or(stamp, |woken| woken.min(stamp));
+        let earliest = self.lapses.as_ref().map_or(seen, |it| it.lock().earliest(seen, now));
         // A client that waits for a reply has sent nothing before it.
         let answered = self.answered.take().map_or(earliest, |answered| answered.min(stamp));
-        *self.latest.lock() = Arrival(earliest.max(answered));
+        self.progress.lock().note_burst(earliest.max(answered));
         self.earlier_delays += std::mem::take(&mut self.latest_delay);
         Poll::Ready(Ok(()))
     }
@@ -187,7 +210,11 @@ impl AsyncRead for TimestampedStream {
                 restarts.before_burst(socket);
             }
         }
+        let before = buffer.filled().len();
         let read = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
+        if let Some(records) = &mut self.records {
+            records.note(&buffer.filled()[before..]);
+        }
         self.is_between_bursts = buffer.remaining() > 0;
         Poll::Ready(read)
     }
@@ -215,7 +242,7 @@ impl AsyncWrite for TimestampedStream {
             None => ready!(Pin::new(socket).poll_write_vectored(context, slices))?,
         };
         if self.answered.is_none() {
-            let (now, Arrival(arrival)) = (Instant::now(), *self.latest.lock());
+            let (now, arrival) = (Instant::now(), self.progress.lock().latest);
             (self.answered, self.latest_delay) = (Some(now), now - arrival);
         }
         Poll::Ready(Ok(written))
@@ -229,7 +256,9 @@ impl AsyncWrite for TimestampedStream {
         let Self { socket, gatherer, .. } = &mut *self;
         ready!(gatherer.poll_write_out(socket, context))?;
         // The server flushes whenever it is woken, so this need not make it wait.
-        let _ = self.poll_sent(context);
+        if self.poll_sent(context).is_ready() {
+            self.progress.lock().note_sent();
+        }
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
@@ -245,6 +274,8 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::connection_limit::ConnectionLimit;
+    use crate::http::progress::Progress;
 
     #[tokio::test]
     async fn bytes_are_dated_by_when_they_came_and_not_by_when_they_are_read() {
@@ -253,7 +284,9 @@ mod tests {
         // The kernel starts dating packets in the background.
         tokio::time::sleep(Duration::from_millis(500)).await;
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut stream, latest) = TimestampedStream::new(listener.accept().await.unwrap().0, None);
+        let socket = listener.accept().await.unwrap().0;
+        let progress = Progress::shared(Arc::new(ConnectionLimit::new(1).admit().await));
+        let mut stream = TimestampedStream::new(socket, Instant::now(), progress.clone(), None);
         for _ in 0..2 {
             let before = Instant::now();
             client.write_all(b"request").await.unwrap();
@@ -261,7 +294,7 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(400)).await;
             assert_eq!(stream.read(&mut [0; 16]).await.unwrap(), 7);
             let slack = Duration::from_millis(200);
-            assert!((before - slack..sent + slack).contains(&latest.lock().0));
+            assert!((before - slack..sent + slack).contains(&progress.lock().latest));
         }
     }
 }

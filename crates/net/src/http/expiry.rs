@@ -22,12 +22,10 @@ static WRITING: RwLock<()> = RwLock::new(());
 const LONGEST_WAIT_FOR_WITNESSES: Duration = Duration::from_millis(200);
 
 /// An extension of a response. From `at` on, `refusal` goes in its place and the connection is
-/// closed.
+/// closed. A response that has been begun is finished, so it should [fit its socket](super::Outlet).
 #[derive(Clone)]
 pub struct Expiry {
     pub at: Instant,
-    /// What a socket [does not take at once](super::Outlet) is not written after this.
-    pub cut_at: Instant,
     pub refusal: &'static Response<String>,
     /// Each is told the response's fate once, unless the client goes away first.
     pub witnesses: Vec<Arc<dyn Fn(Fate) + Send + Sync>>,
@@ -37,7 +35,7 @@ pub struct Expiry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     Written,
-    /// It was replaced by its refusal, or cut.
+    /// It was replaced by its refusal.
     Expired,
 }
 
@@ -112,8 +110,10 @@ impl Gatherer {
         self.is_inside_response = false;
         while let Some(Gathered { expiry, asked, bytes, written, .. }) = &mut self.gathered {
             ready!(socket.poll_write_ready(context))?;
-            let limit = if *written == 0 { expiry.at } else { expiry.cut_at };
-            let write = || write_before(socket, &bytes[*written..], asked.advanced_to(limit));
+            let write = || match *written {
+                0 => write_before(socket, bytes, asked.advanced_to(expiry.at)),
+                _ => socket.try_write(&bytes[*written..]),
+            };
             // This kind of lock does not queue behind one who waits for the witnesses.
             let _writing = WRITING.read_recursive();
             match socket.try_io(Interest::WRITABLE, write) {

@@ -4,28 +4,35 @@ mod arrival;
 mod boot_clock;
 mod countdown;
 mod expiry;
+mod first_wake;
+mod give_way;
 mod lapses;
 mod outlet;
 mod paced_body;
+mod progress;
 mod reseal;
 mod shutdown;
 mod status;
 #[cfg(test)]
 mod tests;
 mod timed_write;
+mod tls_turns;
 mod unsent;
 
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use api::{Problem, Refusal};
 use axum::Router;
 use axum::extract::ConnectInfo;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderMap, HeaderValue};
-use hyper::body::Incoming;
+use axum::response::IntoResponse;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -43,14 +50,19 @@ use self::boot_clock::Moment;
 use self::countdown::{Countdown, CountdownTimer};
 use self::expiry::NextExpiry;
 pub use self::expiry::{Expiry, Fate, wait_for_witnesses};
+use self::first_wake::FirstWake;
+pub use self::give_way::give_way;
 use self::lapses::Lapses;
+pub use self::lapses::SHORTEST_LAPSE;
 pub use self::outlet::Outlet;
 use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
+use self::progress::{Progress, SharedProgress};
 use self::shutdown::{BACKLOG_IS_EMPTY, Shutdown, TIME_TO_ACCEPT, TIME_TO_READ};
 use self::status::IsLocal;
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
 pub use self::timed_write::{check_all_timers, check_timer};
+use self::tls_turns::{HandshakeTurns, in_large_reads};
 pub use self::unsent::MemoryGuard;
 use self::unsent::limit_unsent_bytes;
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
@@ -84,10 +96,13 @@ pub struct HttpListener {
     socket: TcpListener,
     address: SocketAddr,
     https: Option<Https>,
+    handshakes: HandshakeTurns,
     connections: ConnectionLimit,
     identify: Identify,
     lapses: Option<Arc<Mutex<Lapses>>>,
     buffer_bytes: usize,
+    /// When the port last woke its task. The connections that it accepts may have waited since.
+    woken: std::time::Instant,
 }
 
 struct Https {
@@ -109,11 +124,24 @@ impl HttpListener {
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
         let connections = ConnectionLimit::new(within_open_file_limit(MAX_CONNECTIONS, 2));
         let (identify, lapses): (Identify, _) = (Arc::new(|_| None), None);
-        Ok(Self { socket, address, https, connections, identify, lapses, buffer_bytes: HEAD_BYTES })
+        let (buffer_bytes, woken) = (HEAD_BYTES, std::time::Instant::now());
+        let handshakes = HandshakeTurns::new();
+        Ok(Self {
+            socket,
+            address,
+            https,
+            handshakes,
+            connections,
+            identify,
+            lapses,
+            buffer_bytes,
+            woken,
+        })
     }
 
     /// For a port whose requests have deadlines: one that came while this process was paused has
-    /// the start of that pause as its [`Arrival`]. It takes a timer that never rests.
+    /// the start of that pause as its [`Arrival`], and its [`Outlet`] has the lag. It takes a timer
+    /// that never rests.
     pub fn noting_pauses(self) -> Self {
         Self { lapses: Some(Lapses::watch()), ..self }
     }
@@ -124,7 +152,7 @@ impl HttpListener {
         Self { buffer_bytes: LARGE_BUFFER_BYTES, ..self }
     }
 
-    /// Tells whose connection is whose. When the port is full, anonymous ones are closed first.
+    /// Tells whose connection is whose. A full port goes by that.
     pub fn with_clients(
         self,
         identify: impl Fn(&HeaderMap) -> Option<Arc<str>> + Send + Sync + 'static,
@@ -154,9 +182,10 @@ impl HttpListener {
     /// Once `signal` is ready, finishes the requests that have come, or refuses them after 10 s.
     pub async fn serve_until(mut self, router: Router, signal: impl Future<Output = ()>) {
         let (shutdown, mut signal) = (Shutdown::default(), pin!(signal));
+        let wake = FirstWake::default();
         loop {
             tokio::select! {
-                accepted = socket::accept(&self.socket) => self.spawn(accepted, &router, &shutdown).await,
+                accepted = self.accept(&wake) => self.spawn(accepted, &router, &shutdown).await,
                 () = &mut signal => break,
             };
         }
@@ -172,6 +201,14 @@ impl HttpListener {
         shutdown.finish(self.connections.all_closed()).await;
     }
 
+    async fn accept(&mut self, wake: &FirstWake) -> (TcpStream, SocketAddr) {
+        let mut accept = pin!(socket::accept(&self.socket));
+        let (accepted, woken) =
+            poll_fn(|context| wake.poll(context, |context| accept.as_mut().poll(context))).await;
+        self.woken = woken.unwrap_or(self.woken);
+        accepted
+    }
+
     /// Serves one connection, in a task of its own.
     async fn spawn(
         &mut self,
@@ -180,21 +217,24 @@ impl HttpListener {
         shutdown: &Shutdown,
     ) {
         let slot = Arc::new(self.connections.admit().await);
-        let acceptor = self.https.as_mut().map(Https::acceptor);
+        let acceptor = self.https.as_mut().map(|it| (it.acceptor(), self.handshakes.clone()));
         let (router, shutdown) = (router.clone(), shutdown.child());
         let (identify, lapses) = (self.identify.clone(), self.lapses.clone());
-        let buffer_bytes = self.buffer_bytes;
+        let (buffer_bytes, queued) = (self.buffer_bytes, self.woken);
         tokio::spawn(async move {
             let outlet = Outlet::of(&socket);
             let is_own = |own: SocketAddr| own.ip() == from.ip();
             let is_local =
                 from.ip().to_canonical().is_loopback() || socket.local_addr().is_ok_and(is_own);
-            let (mut socket, arrival) = TimestampedStream::new(socket, lapses);
+            let progress = Progress::shared(slot.clone());
+            let mut socket =
+                TimestampedStream::new(socket, queued, progress.clone(), lapses.clone());
             let served = Served {
                 from,
                 is_local: IsLocal(is_local),
                 outlet,
-                arrival,
+                progress,
+                lapses,
                 handshake: None,
                 expiry: socket.next_expiry(),
                 guards: socket.next_guards(),
@@ -213,11 +253,30 @@ impl HttpListener {
                     socket.end_with(&refusal).await;
                 }
             };
-            if slot.evicted.run_until_cancelled(serve).await.is_none() || socket.has_unsent() {
+            until_evicted(&slot, serve).await;
+            if (slot.evicted.is_cancelled() && !slot.is_idle()) || socket.has_unsent() {
                 socket.reset();
             }
         });
     }
+}
+
+/// An evicted connection is served once more, which lets it refuse its request. It waits for nothing.
+async fn until_evicted(slot: &Slot, serve: impl Future<Output = ()>) {
+    let mut serve = pin!(serve);
+    tokio::select! {
+        biased;
+        () = slot.evicted.cancelled() => drop(futures::poll!(serve)),
+        () = &mut serve => {}
+    }
+}
+
+fn port_is_full() -> Problem {
+    Problem::unavailable(
+        "this node has too many connections, and has closed one of yours; try again, with fewer \
+         requests at once",
+    )
+    .because(Refusal::GatewayFull)
 }
 
 impl Https {
@@ -243,7 +302,8 @@ struct Served {
     from: SocketAddr,
     is_local: IsLocal,
     outlet: Outlet,
-    arrival: Arc<Mutex<Arrival>>,
+    progress: SharedProgress,
+    lapses: Option<Arc<Mutex<Lapses>>>,
     handshake: Option<Handshake>,
     expiry: NextExpiry,
     guards: Arc<Mutex<Vec<MemoryGuard>>>,
@@ -263,15 +323,18 @@ async fn serve_plain(socket: &mut TimestampedStream, served: Served) -> Option<V
 /// Like [`serve_plain`], and the refusal is sealed.
 async fn serve_tls(
     socket: &mut TimestampedStream,
-    acceptor: TlsAcceptor,
+    (acceptor, turns): (TlsAcceptor, HandshakeTurns),
     served: Served,
 ) -> Option<Vec<u8>> {
-    let mut stream = Countdown::new(HEAD_TIMEOUT).limit(acceptor.accept(socket)).await?.ok()?;
-    let (socket, tls) = stream.get_ref();
-    // Since version 1.3 the client speaks last, and asks without waiting for another word.
-    let is_client_waiting = tls.protocol_version() == Some(rustls::ProtocolVersion::TLSv1_2);
-    let handshake = Some(socket.handshake(is_client_waiting));
-    serve_connection(&mut stream, Served { handshake, ..served }).await;
+    let shake_hands = async {
+        socket.begin_handshake().await?;
+        turns.wait().await;
+        acceptor.accept(socket).await
+    };
+    let mut stream = Countdown::new(HEAD_TIMEOUT).limit(shake_hands).await?.ok()?;
+    let (socket, tls) = stream.get_mut();
+    let handshake = Some(socket.end_handshake(tls));
+    serve_connection(in_large_reads(&mut stream), Served { handshake, ..served }).await;
     let (socket, tls) = stream.into_inner();
     reseal::seal_refusal(tls, socket.take_back()?)
 }
@@ -281,7 +344,8 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         from,
         is_local,
         outlet,
-        arrival,
+        progress,
+        lapses,
         handshake,
         expiry,
         guards,
@@ -292,7 +356,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         buffer_bytes,
     } = served;
     let stopping = shutdown.begun.clone();
-    let previous_arrival = Mutex::new(None);
+    let (previous_burst, outlet) = (Mutex::new(None), Arc::new(Mutex::new(outlet)));
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         if let Some(client) = identify(request.headers()) {
             slot.used_by(client);
@@ -300,20 +364,27 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         request.extensions_mut().insert(Disconnect(slot.evicted.clone()));
         request.extensions_mut().insert(ConnectInfo(from));
         request.extensions_mut().insert(is_local);
-        request.extensions_mut().insert(outlet);
-        let (arrival, asked) = (*arrival.lock(), Moment::now());
-        let previous = previous_arrival.lock().replace(arrival.0);
+        let lag = lapses.as_ref().map_or(Duration::ZERO, |lapses| lapses.lock().lag());
+        request.extensions_mut().insert(Outlet { lag, ..*outlet.lock() });
+        let (arrival, asked) = (Arrival(progress.lock().begin_answer()), Moment::now());
+        let burst = progress.lock().latest;
+        let previous = previous_burst.lock().replace(burst);
         let handshake = handshake.filter(|_| previous.is_none());
         request.extensions_mut().insert(handshake.map_or(arrival, |it| it.backdate(arrival)));
         // A few bytes of pipelined requests buy a client much work, and no usual client sends any.
-        let is_pipelined = previous == Some(arrival.0);
-        let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
-        let (guards, shutdown) = (guards.clone(), shutdown.clone());
+        let is_pipelined = previous == Some(burst);
+        let response = router.clone().call(request.map(|body| PacedBody::new(body, &progress)));
+        let (expiry, guards, shutdown) = (expiry.clone(), guards.clone(), shutdown.clone());
+        let (progress, outlet, evicted) = (progress.clone(), outlet.clone(), slot.evicted.clone());
         async move {
-            shutdown.response_or_refusal(response).await.map(|mut response| {
-                if is_pipelined || shutdown.begun.is_cancelled() {
+            let response =
+                evicted.run_until_cancelled(shutdown.response_or_refusal(response)).await;
+            progress.lock().begin_writing();
+            response.unwrap_or_else(|| Ok(port_is_full().into_response())).map(|mut response| {
+                if is_pipelined || shutdown.begun.is_cancelled() || evicted.is_cancelled() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
+                outlet.lock().note_response(response.body().size_hint().lower() as usize);
                 *expiry.lock() = response.extensions_mut().remove().map(|expiry| (expiry, asked));
                 guards.lock().extend(response.extensions().get().cloned());
                 response

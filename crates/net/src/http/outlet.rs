@@ -12,18 +12,33 @@ const WANTED_BUFFER: usize = 32 << 20;
 const FIRST_FLIGHT: usize = 14_000;
 
 /// An extension of every request.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Outlet {
     /// The bytes of a response with a [`MemoryGuard`](super::MemoryGuard) that one write takes.
     pub room: usize,
     pub round_trip: Duration,
+    /// About what TCP would send without waiting: each response that it has carried widens that.
+    pub window: usize,
+    /// How long this process has lately stood still again and again, if the port notes pauses.
+    pub lag: Duration,
 }
 
 impl Outlet {
     pub(crate) fn of(socket: &TcpStream) -> Self {
         // The kernel counts its own bookkeeping against the buffer.
         let room = SockRef::from(socket).send_buffer_size().unwrap_or(0) / 4 * 3;
-        Self { room, round_trip: crate::congestion::round_trip(socket).unwrap_or_default() }
+        let round_trip = crate::congestion::round_trip(socket).unwrap_or_default();
+        Self { room, round_trip, window: FIRST_FLIGHT, lag: Duration::ZERO }
+    }
+
+    /// How much later than the first of so many bytes the last one arrives, if the path has room.
+    pub fn time_in_slow_start(self, bytes: usize) -> Duration {
+        let windows = bytes.div_ceil(self.window.max(FIRST_FLIGHT));
+        self.round_trip * windows.max(1).ilog2()
+    }
+
+    pub(crate) fn note_response(&mut self, bytes: usize) {
+        self.window = self.window.max(FIRST_FLIGHT + bytes);
     }
 
     /// From the first write of so many bytes to the last, if the path has room and the client reads.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 
 use super::countdown::Countdown;
+use super::progress::{OpenBody, SharedProgress};
 
 /// A body may keep the server waiting this long, and earns the time back at [`SLOWEST_BODY`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -21,14 +22,15 @@ const LINGER: Duration = Duration::from_secs(10);
 /// A request body that fails if it trickles. Time that the handler spends on other things is free.
 pub(crate) struct PacedBody {
     /// `None` once it has ended or failed.
-    body: Option<Incoming>,
+    body: Option<(Incoming, OpenBody)>,
     time_limit: Duration,
     waiting: Option<Countdown>,
 }
 
 impl PacedBody {
-    pub fn new(body: Incoming) -> Self {
-        Self { body: Some(body), time_limit: BODY_TIMEOUT, waiting: None }
+    pub fn new(body: Incoming, progress: &SharedProgress) -> Self {
+        let body = (!body.is_end_stream()).then(|| (body, OpenBody::of(progress)));
+        Self { body, time_limit: BODY_TIMEOUT, waiting: None }
     }
 }
 
@@ -36,8 +38,9 @@ impl PacedBody {
 /// them would show a broken pipe in place of the reason for a refusal.
 impl Drop for PacedBody {
     fn drop(&mut self) {
-        let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream()) else { return };
+        let Some((mut body, open)) = self.body.take() else { return };
         let drain = async move {
+            let _open = open;
             while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await
             {
             }
@@ -56,7 +59,7 @@ impl Body for PacedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let Some(body) = &mut self.body else { return Poll::Ready(None) };
+        let Some((body, _)) = &mut self.body else { return Poll::Ready(None) };
         let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
             let time_limit = self.time_limit;
             let waiting = self.waiting.get_or_insert_with(|| Countdown::new(time_limit));
@@ -73,15 +76,15 @@ impl Body for PacedBody {
             let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);
             self.time_limit = BODY_TIMEOUT.min(self.time_limit + earned);
         }
-        self.body.take_if(|_| frame.is_none());
+        self.body.take_if(|(body, _)| frame.is_none() || body.is_end_stream());
         Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.as_ref().is_none_or(Incoming::is_end_stream)
+        self.body.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.as_ref().map_or_else(SizeHint::default, Incoming::size_hint)
+        self.body.as_ref().map_or(SizeHint::with_exact(0), |(body, _)| body.size_hint())
     }
 }

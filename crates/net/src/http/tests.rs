@@ -1,5 +1,6 @@
 //! Deadlines, over real sockets. A test that blocks its runtime's only thread has paused the server.
 
+use std::collections::VecDeque;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::thread::sleep;
@@ -25,6 +26,8 @@ type Version = Option<&'static SupportedProtocolVersion>;
 
 const VERSIONS: [Version; 3] = [None, Some(&TLS12), Some(&TLS13)];
 const PAUSE: Duration = Duration::from_millis(600);
+/// From a server's start until the responses of `/soon` expire.
+const SOON: Duration = Duration::from_secs(5);
 /// The kernel starts that in the background.
 const UNTIL_PACKETS_ARE_DATED: Duration = Duration::from_millis(500);
 
@@ -43,25 +46,21 @@ fn router() -> Router {
     let refusal = &*Box::leak(Box::new(refusal));
     let (now, later) = (Instant::now(), Instant::now() + Duration::from_secs(600));
     let fates = Arc::new(Mutex::new(Vec::new()));
-    let respond = |at, cut_at| {
+    let respond = |at| {
         let fates = fates.clone();
         let witness = Arc::new(move |fate: Fate| fates.lock().push(fate));
         get(async move |Path(length): Path<usize>| {
             let guard = Extension(MemoryGuard(Arc::new(())));
-            (
-                Extension(Expiry { at, cut_at, refusal, witnesses: vec![witness] }),
-                guard,
-                "x".repeat(length),
-            )
+            (Extension(Expiry { at, refusal, witnesses: vec![witness] }), guard, "x".repeat(length))
         })
     };
     let age = async |Extension(Arrival(arrival))| arrival.elapsed().as_millis().to_string();
     Router::new()
-        .route("/fresh/{length}", respond(later, later))
-        .route("/stale/{length}", respond(now, now))
-        .route("/one-write/{length}", respond(later, now))
+        .route("/fresh/{length}", respond(later))
+        .route("/soon/{length}", respond(now + SOON))
+        .route("/stale/{length}", respond(now))
         .route("/room", get(async |Extension(Outlet { room, .. })| room.to_string()))
-        .route("/age", get(age))
+        .route("/age", get(age).post(age))
         .route(
             "/fates",
             get(async move || {
@@ -83,6 +82,11 @@ impl Server {
 
     /// Its clients offer what `provider` has.
     async fn start_with(version: Version, provider: CryptoProvider) -> Self {
+        Self::start_holding(version, provider, MAX_CONNECTIONS).await
+    }
+
+    /// A client's name is their token.
+    async fn start_holding(version: Version, provider: CryptoProvider, connections: usize) -> Self {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::node(Role::Gateway, "g"));
         let credentials = Authority::generate().unwrap().issue(&identity, &["localhost".into()]);
         let config = credentials.unwrap().save(folder.path()).unwrap();
@@ -101,6 +105,8 @@ impl Server {
             let files = TlsFiles { certificate: config.certificate, key: config.key };
             listener = listener.with_tls(files).unwrap();
         }
+        listener.connections = ConnectionLimit::new(connections);
+        let listener = listener.with_clients(|headers| bearer_token(headers).map(Arc::from));
         let address = listener.local_addr();
         let stop = CancellationToken::new();
         let signal = stop.clone().cancelled_owned();
@@ -111,6 +117,7 @@ impl Server {
     /// Over TLS, the first message of the handshake has been sent when this returns.
     fn dial(&self) -> Box<dyn Link> {
         let mut socket = TcpStream::connect(self.address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         let Some(config) = self.tls.clone() else { return Box::new(socket) };
         let mut tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
         tls.write_tls(&mut socket).unwrap();
@@ -151,20 +158,28 @@ async fn a_full_batchs_answer_goes_out_in_one_write_on_a_new_connection() {
         let server = Server::start(version).await;
         let room: usize = server.get("/room").await.1.parse().unwrap();
         for length in [300_000, room.min(3_000_000)] {
-            assert_eq!(server.get(&format!("/one-write/{length}")).await.1.len(), length);
+            let mut link = server.dial();
+            let begun = tokio::task::spawn_blocking(move || {
+                write!(link, "GET /fresh/{length} HTTP/1.1\r\n\r\n").unwrap();
+                link.read_exact(&mut [0; 1]).unwrap();
+                link
+            });
+            let mut link = begun.await.unwrap();
+            // This blocks the server's only thread, so what it has not written yet never comes.
+            link.read_exact(&mut vec![0; length]).unwrap();
         }
     }
 }
 
 #[tokio::test]
-async fn a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late() {
+async fn a_response_that_has_been_begun_is_finished() {
     let server = Server::start(None).await;
     let length = 2 * server.get("/room").await.1.parse::<usize>().unwrap() + (16 << 20);
-    for (path, is_whole) in [("fresh", true), ("one-write", false)] {
-        let (head, body) = server.get(&format!("/{path}/{length}")).await;
-        assert!(head.starts_with("HTTP/1.1 200"));
-        assert_eq!(body.len() == length, is_whole, "{path}");
-    }
+    let mut socket = TcpStream::connect(server.address).unwrap();
+    write!(socket, "GET /soon/{length} HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+    tokio::time::sleep(SOON + PAUSE).await;
+    let (head, body) = finish(Box::new(socket), "").await;
+    assert!(head.starts_with("HTTP/1.1 200") && body.len() == length, "{head}");
 }
 
 #[tokio::test]
@@ -253,6 +268,105 @@ async fn a_request_that_comes_in_pieces_during_a_pause_is_as_old_as_its_first() 
     sleep(PAUSE);
     link.write_all(b" HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
     assert!(age_of(link, "").await >= PAUSE * 9 / 10);
+}
+
+const ASK_AGE: &str = "GET /age HTTP/1.1\r\nconnection: close\r\n\r\n";
+
+#[tokio::test]
+async fn a_pause_of_a_few_dozen_milliseconds_counts_too() {
+    let (mut link, pause) = (Server::start(None).await.dial(), Duration::from_millis(40));
+    tokio::time::sleep(UNTIL_PACKETS_ARE_DATED).await;
+    link.write_all(&ASK_AGE.as_bytes()[..8]).unwrap();
+    sleep(pause);
+    link.write_all(&ASK_AGE.as_bytes()[8..]).unwrap();
+    assert!(age_of(link, "").await >= pause);
+}
+
+#[tokio::test]
+async fn a_head_that_comes_slowly_is_as_old_as_its_first_byte() {
+    let mut link = Server::start(None).await.dial();
+    link.write_all(&ASK_AGE.as_bytes()[..8]).unwrap();
+    tokio::time::sleep(PAUSE).await;
+    assert!(age_of(link, &ASK_AGE[8..]).await >= PAUSE * 9 / 10);
+}
+
+#[tokio::test]
+async fn a_record_that_comes_slowly_is_as_old_as_its_first_byte_even_behind_the_handshake() {
+    let server = Server::start(Some(&TLS13)).await;
+    for is_behind_handshake in [false, true] {
+        let server = server.clone();
+        let asking = tokio::task::spawn_blocking(move || {
+            let name = "localhost".try_into().unwrap();
+            let mut tls = ClientConnection::new(server.tls.unwrap(), name).unwrap();
+            let (mut socket, mut wire) = (TcpStream::connect(server.address).unwrap(), Vec::new());
+            while tls.is_handshaking() {
+                tls.write_tls(&mut socket).unwrap();
+                tls.read_tls(&mut socket).unwrap();
+                tls.process_new_packets().unwrap();
+            }
+            if !is_behind_handshake {
+                tls.write_tls(&mut socket).unwrap();
+                sleep(PAUSE);
+            }
+            tls.writer().write_all(ASK_AGE.as_bytes()).unwrap();
+            while tls.write_tls(&mut wire).unwrap() > 0 {}
+            let (early, late) = wire.split_at(wire.len() - 10);
+            socket.write_all(early).unwrap();
+            sleep(PAUSE);
+            socket.write_all(late).unwrap();
+            StreamOwned::new(tls, socket)
+        });
+        assert!(age_of(Box::new(asking.await.unwrap()), "").await >= PAUSE * 9 / 10);
+    }
+}
+
+#[tokio::test]
+async fn neither_a_handshake_nor_the_rest_of_an_unread_body_makes_a_later_request_older() {
+    const IDLE: Duration = Duration::from_secs(4);
+    let age_after = async |version, has_body| {
+        let mut link = Server::start(version).await.dial();
+        let idling = tokio::task::spawn_blocking(move || {
+            link.flush().unwrap();
+            if has_body {
+                link.write_all(b"POST /age HTTP/1.1\r\ncontent-length: 4\r\n\r\n").unwrap();
+                assert!(link.read(&mut [0; 1000]).unwrap() > 0);
+                link.write_all(b"rest").unwrap();
+            }
+            sleep(IDLE);
+            link
+        });
+        age_of(idling.await.unwrap(), ASK_AGE).await
+    };
+    let cases = VERSIONS.into_iter().flat_map(|it| [age_after(it, false), age_after(it, true)]);
+    let ages = futures::future::join_all(cases).await;
+    assert!(ages.iter().all(|age| *age < IDLE * 9 / 10), "{ages:?}");
+}
+
+#[tokio::test]
+async fn a_full_port_closes_the_oldest_idle_connection_and_refuses_a_request_only_if_none_is_idle()
+{
+    let server = Server::start_holding(None, tls::provider(), 8).await;
+    let ask = async |client: usize, seconds: u64| {
+        let mut link = server.dial();
+        let head =
+            format!("GET /wait/{seconds} HTTP/1.1\r\nauthorization: Bearer {client}\r\n\r\n");
+        link.write_all(head.as_bytes()).unwrap();
+        move_clock([Duration::from_millis(10); 3]).await;
+        link
+    };
+    let mut links = VecDeque::new();
+    // The first client has the most connections, and the oldest.
+    for (client, seconds) in
+        [(0, 600), (0, 600), (1, 0), (2, 0), (3, 600), (4, 600), (5, 600), (6, 600)]
+    {
+        links.push_back(ask(client, seconds).await);
+    }
+    for (newcomer, (place, status)) in (7..).zip([(2, "200"), (2, "200"), (0, "503")]) {
+        links.push_back(ask(newcomer, 600).await);
+        let (head, _) = finish(links.remove(place).unwrap(), "").await;
+        assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{head}");
+        assert_eq!(head.contains("connection: close"), status == "503");
+    }
 }
 
 /// Lets the server take what has been sent, and then moves its clock on by each of these.

@@ -9,11 +9,12 @@ use std::os::fd::AsFd;
 
 use super::boot_clock::Moment;
 
-/// Fails if Linux denies this thread the timer without which it writes no response that expires.
+/// Fails if the system denies this thread the timer without which it writes no response that expires.
 pub fn check_timer() -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    alarm::with_timer(|_| Ok(()))?;
-    Ok(())
+    return Ok(alarm::with_timer(|_| Ok(()))?);
+    #[cfg(not(target_os = "linux"))]
+    Err(io::Error::new(io::ErrorKind::Unsupported, "only Linux has one, so run gateways there"))
 }
 
 /// Fails also while another thread, which has been denied its timer, would be denied it again.
@@ -23,7 +24,7 @@ pub fn check_all_timers() -> io::Result<()> {
     check_timer()
 }
 
-/// Fails with `TimedOut` if it is too late, or if Linux gives no timer to make sure that it is not.
+/// Fails with `TimedOut` if it is too late, or if the system gives no timer to make sure that it is not.
 pub(crate) fn write_before(socket: impl AsFd, bytes: &[u8], limit: Moment) -> io::Result<usize> {
     write_after_look(socket, bytes, limit, || {})
 }
@@ -43,7 +44,7 @@ fn write_after_look(
     #[cfg(target_os = "linux")]
     let written = alarm::write(socket.as_fd(), bytes, limit.since_boot, look)?;
     #[cfg(not(target_os = "linux"))]
-    let written = look().and_then(|()| Ok(rustix::io::write(socket, bytes)?))?;
+    let written = look().map(|()| 0)?;
     if written > 0 { Ok(written) } else { Err(io::ErrorKind::TimedOut.into()) }
 }
 

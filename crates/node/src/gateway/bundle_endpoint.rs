@@ -33,12 +33,15 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
             let wait = head.headers.get(header::RETRY_AFTER).map_or(&[][..], HeaderValue::as_bytes);
             let body = axum::body::to_bytes(body, usize::MAX).await.expect("it is in memory");
             let status = head.status.as_str().as_bytes();
-            lines.extend([status, b" ", wait, b"\n", body.trim_ascii_end(), b"\n"].concat());
+            caller.claim_more(2 * body.len())?;
+            for part in [status, b" ", wait, b"\n", body.trim_ascii_end(), b"\n"] {
+                lines.extend_from_slice(part);
+            }
             expiries.extend(head.extensions.remove::<Expiry>());
         }
         let mut response = caller.reply(lines)?;
         let witnesses = expiries.iter().flat_map(|it| it.witnesses.clone()).collect();
-        if let Some(expiry) = expiries.into_iter().min_by_key(|it| (it.cut_at, it.at)) {
+        if let Some(expiry) = expiries.into_iter().min_by_key(|it| it.at) {
             response.extensions_mut().insert(Expiry { witnesses, ..expiry });
         }
         Ok(response)

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use api::{Problem, Refusal};
+use api::{Problem, Refusal, SearchRequest};
 use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
@@ -14,8 +14,9 @@ use net::http::{Arrival, Disconnect, Expiry, MemoryGuard, Outlet};
 use search::Priority;
 use tokio_util::sync::CancellationToken;
 
+use super::answer_room::{AnswerLimit, AnswerRoom, ReplyRoom};
 use super::batch_counts::AnswerFacts;
-use super::deadline::{BatchSize, Deadline, refuse_without_timer, too_late};
+use super::deadline::{BatchSize, Deadline, in_time, refuse_without_timer, too_late};
 use super::fair_share::Claim;
 use super::gzip::{self, Gzip};
 use super::resource_shares::{self, out_of_memory};
@@ -30,6 +31,10 @@ pub(super) struct Caller {
     pub arrival: Instant,
     outlet: Outlet,
     gzip: Gzip,
+    /// As a header says.
+    deadline_ms: Option<i64>,
+    /// Only a batch has a deadline.
+    is_batch: bool,
     /// That of its batch, once it has been admitted.
     pub priority: Priority,
     /// Once its batch has been searched.
@@ -39,6 +44,8 @@ pub(super) struct Caller {
     /// No path led to any lab that was asked for its batch.
     pub is_cut_off: bool,
     pub memory: Claim,
+    /// Until its answer has been made.
+    pub replies: Option<ReplyRoom>,
     /// Cancelled when one of the request's claims goes to another researcher.
     pub taken_back: CancellationToken,
     disconnect: CancellationToken,
@@ -63,6 +70,12 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         arrival,
         outlet,
         gzip: Gzip::of(&head.headers)?,
+        deadline_ms: head
+            .headers
+            .get(api::DEADLINE_MS)
+            .and_then(|it| it.to_str().ok()?.parse().ok()),
+        is_batch: false,
+        replies: None,
         priority: Priority::default(),
         facts: None,
         size: BatchSize::default(),
@@ -99,6 +112,18 @@ impl Caller {
         Deadline { arrival: self.arrival, length, outlet: self.outlet }
     }
 
+    /// Until when a batch that has not been parsed may wait for that. One that names no deadline,
+    /// and is past the usual one, may still have a longer one.
+    pub fn last_wait(&self, deadline_ms: Option<i64>) -> Option<Instant> {
+        let length = SearchRequest { deadline_ms, ..SearchRequest::default() }.deadline();
+        Some(self.deadline(length).last_wait())
+            .filter(|it| deadline_ms.is_some() || Instant::now() < *it)
+    }
+
+    pub fn answer_limit(&self, deadline: Deadline) -> AnswerLimit {
+        AnswerLimit { deadline, size: self.size, is_gzip: self.gzip.is_accepted }
+    }
+
     pub fn accepts_gzip(&self) -> bool {
         self.gzip.is_accepted
     }
@@ -109,7 +134,7 @@ impl Caller {
         let bytes = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
         let admit = |()| gateway.driver.handle(|waiters, now| waiters.admit(&self.researcher, now));
         match gateway.shares.turns.refuse_if_full(&self.researcher, bytes).and_then(admit) {
-            Ok(priority) => self.priority = priority,
+            Ok(priority) => (self.priority, self.is_batch) = (priority, true),
             Err(refusal) => return request_body::discard(body).await.and(Err(refusal)),
         }
         Ok(body)
@@ -130,7 +155,35 @@ impl Caller {
         }
         let work = bytes.len().max(inflated.unwrap_or(0));
         let parse = || parse(&gzip::inflate(&bytes, inflated)?);
-        gateway.shares.turns.parse(&self.researcher, work, parse).await
+        let deadline_ms = || self.deadline_ms.or_else(|| request_body::peek_deadline_ms(&bytes));
+        let last_wait = self.is_batch.then(|| self.last_wait(deadline_ms())).flatten();
+        gateway.shares.turns.parse(&self.researcher, work, last_wait, parse).await
+    }
+
+    /// Makes an answer in the researcher's turn, and then does as [`Caller::reply_by`]. That takes as
+    /// long as parsing a body of `work` bytes.
+    pub async fn write_by(
+        mut self,
+        gateway: &Gateway,
+        deadline: Deadline,
+        work: usize,
+        write: impl FnOnce(&mut AnswerRoom) -> Result<Vec<u8>, Problem>,
+    ) -> Result<Response, Problem> {
+        let researcher = self.researcher.clone();
+        let write = move || {
+            let json = write(&mut self.answer_room(deadline))?;
+            self.reply_by(deadline, json)
+        };
+        in_time(deadline, gateway.shares.turns.go_on(&researcher, work, write)).await
+    }
+
+    pub fn answer_room(&mut self, deadline: Deadline) -> AnswerRoom<'_> {
+        AnswerRoom::new(self.answer_limit(deadline), &mut self.memory)
+    }
+
+    /// Claims so many more bytes, for an answer without a deadline.
+    pub fn claim_more(&mut self, bytes: usize) -> Result<(), Problem> {
+        self.memory.resize(self.memory.amount() + bytes).map_err(out_of_memory)
     }
 
     /// A response that is written before the deadline, or else replaced by a refusal.
@@ -139,8 +192,8 @@ impl Caller {
         let last_start = deadline.check_answer(self.size, body.len())?;
         refuse_without_timer()?;
         let mut response = self.respond(body, is_gzip)?;
-        let (cut_at, refusal, witnesses) = (deadline.last_write(), &*TOO_LATE_RESPONSE, Vec::new());
-        response.extensions_mut().insert(Expiry { at: last_start, cut_at, refusal, witnesses });
+        let (refusal, witnesses) = (&*TOO_LATE_RESPONSE, Vec::new());
+        response.extensions_mut().insert(Expiry { at: last_start, refusal, witnesses });
         Ok(response)
     }
 
@@ -231,14 +284,18 @@ mod tests {
     }
 
     #[test]
-    fn an_answer_is_neither_begun_nor_finished_after_its_deadline() {
+    fn an_answer_is_not_begun_after_its_deadline_less_its_way() {
         let (researcher, taken_back) = (Arc::from("ada"), CancellationToken::new());
         let (arrival, length) = (Instant::now(), Duration::from_secs(3600));
+        let round_trip = Duration::from_secs(2);
         let caller = Caller {
             memory: FairShare::new(1 << 24, 1 << 24).claim(&researcher, &taken_back),
             researcher,
             arrival,
-            outlet: Outlet { room: 300_000, round_trip: Duration::from_millis(20) },
+            outlet: Outlet { room: 300_000, round_trip, ..Outlet::default() },
+            deadline_ms: None,
+            is_batch: true,
+            replies: None,
             gzip: Gzip::default(),
             priority: Priority::default(),
             facts: None,
@@ -250,6 +307,6 @@ mod tests {
         let deadline = caller.deadline(length);
         let response = caller.reply_by(deadline, vec![b' '; 1 << 20]).unwrap();
         let expiry = response.extensions().get::<Expiry>().unwrap();
-        assert!(expiry.at < expiry.cut_at && expiry.cut_at < arrival + length);
+        assert!(expiry.at < arrival + length - round_trip);
     }
 }

@@ -1,19 +1,26 @@
-//! How much of a request's deadline is kept for writing its answer.
+//! How much of a request's deadline is kept for making its answer, writing it, and its way.
 
 use std::time::{Duration, Instant};
 
 use api::{Problem, Refusal};
-use net::http::Outlet;
+use net::http::{Outlet, SHORTEST_LAPSE};
 
-/// An answer is not begun with less than this left: the scheduler alone may take as much.
+/// An answer is not begun with less than this left: its request may be dated late by nearly as much.
 const WRITING: Duration = Duration::from_millis(10);
+const _: () = assert!(WRITING.as_millis() > SHORTEST_LAPSE.as_millis());
+/// A gateway that stands still again and again may do so this often between a cut-off and the write.
+const LAPSES_PER_ANSWER: u32 = 3;
 /// The usual margin is enough to make, seal and copy so much. Each further byte takes time,
 const ORDINARY_BYTES: usize = 512 << 10;
 /// which on a busy machine was seen to be half of this.
 const NANOS_PER_BYTE: u64 = 25;
 pub(super) const USUAL_HIT_BYTES: usize = 150;
+pub(super) const GZIP_HIT_BYTES: usize = 40;
 /// Those of a full batch with the default `k`.
 const ORDINARY_HITS: usize = 2000;
+/// The sockets of older kernels hold less than a default batch's answer may have. So one of this
+/// length is not refused for that.
+const LONGEST_BEYOND_ROOM: usize = 1 << 20;
 /// What a socket does not take at once must cross the link first, whose rate a new connection does not
 /// show. We count on 10 Mbit/s, since a default batch must not be refused on an ordinary link.
 const LINK_NANOS_PER_BYTE: u64 = 800;
@@ -39,27 +46,33 @@ impl Deadline {
     /// A large batch often has far fewer hits than it asks for. So if half the deadline would not
     /// carry them all over the link anyway, its labs get that time.
     pub fn cut_off(self, BatchSize { hits, .. }: BatchSize, hit_bytes: usize) -> Instant {
-        let bytes = hits * hit_bytes.max(USUAL_HIT_BYTES);
-        let mut margin = self.margin() + self.sending(bytes, LINK_NANOS_PER_BYTE);
+        let bytes = |hit_bytes: usize| (hits * hit_bytes).min(self.longest_answer());
+        let crossing = self.sending(bytes(hit_bytes.max(USUAL_HIT_BYTES)), LINK_NANOS_PER_BYTE);
+        let mut margin = self.margin() + crossing;
         if hits > ORDINARY_HITS && margin > self.length / 2 {
-            margin = self.margin() + self.sending(hits * USUAL_HIT_BYTES, 0);
+            margin = self.margin() + self.sending(bytes(USUAL_HIT_BYTES), 0);
         }
+        margin += self.outlet.time_in_slow_start(bytes(hit_bytes));
         self.arrival + self.length - margin.min(self.length / 2)
     }
 
-    /// When its answer must be begun, unless that has passed. If a shorter one would still be in time,
-    /// the refusal says which batch would fit into the socket.
+    /// When its answer must be begun, unless that has passed, or the socket would not hold it. If a
+    /// shorter one would do, the refusal says which batch would fit.
     pub fn check_answer(self, size: BatchSize, bytes: usize) -> Result<Instant, Problem> {
+        // Once the status has left, a slow link could only make the rest late.
+        if size.items > 1 && bytes > self.longest_answer() {
+            return Err(too_long(size, bytes, self.outlet.room));
+        }
         let last_start = self.last_start(bytes);
         if Instant::now() < last_start {
             return Ok(last_start);
         }
         refuse_after(self.last_start(0))?;
-        if bytes <= self.outlet.room {
+        let quick = self.outlet.room.min(ORDINARY_BYTES);
+        if bytes <= quick {
             return Err(too_late());
         }
-        let fits = size.items * (self.outlet.room / 5 * 4) / bytes;
-        let fits = (size.items > 1).then_some(fits.max(1) as u16);
+        let fits = fitting(size, bytes, quick);
         let advice =
             fits.map(|fits| format!("send at most {fits} spectra or sequences at once, or "));
         let detail = format!(
@@ -72,13 +85,17 @@ impl Deadline {
 
     /// An answer of so many bytes must be begun before this, or be refused.
     pub fn last_start(self, bytes: usize) -> Instant {
-        let writing = WRITING.max(self.margin() / 4) + self.sending(bytes, LINK_NANOS_PER_BYTE);
+        let writing = self.writing() + self.sending(bytes, LINK_NANOS_PER_BYTE);
         self.arrival + self.length.saturating_sub(writing)
     }
 
-    /// No part of an answer is written after this.
-    pub fn last_write(self) -> Instant {
-        self.arrival + self.length.saturating_sub(WRITING / 2)
+    /// A request that is still waiting then could only be refused, and that should be in time too.
+    pub fn last_wait(self) -> Instant {
+        self.arrival + self.length - self.margin().min(self.length / 2)
+    }
+
+    fn longest_answer(self) -> usize {
+        self.outlet.room.max(LONGEST_BEYOND_ROOM)
     }
 
     fn sending(self, bytes: usize, link_nanos_per_byte: u64) -> Duration {
@@ -89,11 +106,51 @@ impl Deadline {
             + self.outlet.time_to_take(bytes).max(crossing)
     }
 
-    /// For making an ordinary answer, and for its way to the researcher.
+    /// For making an ordinary answer, and all that follows.
     fn margin(self) -> Duration {
-        let usual = self.length * 7 / 100;
-        usual.clamp(Duration::from_millis(20), Duration::from_millis(300)).min(self.length / 2)
+        let usual = self.usual_margin();
+        let making = usual.saturating_sub(WRITING.max(usual / 4));
+        making.max(self.outlet.lag * LAPSES_PER_ANSWER) + self.writing()
     }
+
+    /// For the write, and for both ways: the researcher's clock ran while the request travelled.
+    /// A far researcher with a short deadline still gets a part of it for the search.
+    fn writing(self) -> Duration {
+        let ways = self.outlet.round_trip.min(self.length / 3);
+        (WRITING + ways).max(self.usual_margin() / 4)
+    }
+
+    /// The margin of a calm gateway for a near researcher.
+    fn usual_margin(self) -> Duration {
+        (self.length * 7 / 100).clamp(Duration::from_millis(20), Duration::from_millis(300))
+    }
+}
+
+/// The batch whose answer would have most of `room`, if this one's has `bytes` and it can be split.
+fn fitting(BatchSize { items, .. }: BatchSize, bytes: usize, room: usize) -> Option<u16> {
+    (items > 1).then(|| (items * (room / 5 * 4) / bytes).max(1) as u16)
+}
+
+/// For an answer of about so many `bytes`, which no deadline would make room for.
+pub(super) fn too_long(size: BatchSize, bytes: usize, room: usize) -> Problem {
+    let cause = format!(
+        "the answer would have about {bytes} bytes, which is more than this gateway can send at once"
+    );
+    match fitting(size, bytes, room) {
+        None => Problem::too_large(format!("{cause}; ask fewer labs (--labs), or use a filter")),
+        Some(fits) => {
+            let detail = format!("{cause}; send at most {fits} spectra or sequences at once");
+            Problem { fits: Some(fits), ..Problem::unavailable(detail).because(Refusal::Deadline) }
+        }
+    }
+}
+
+/// What `work` gives, unless it is too late for any answer first.
+pub(super) async fn in_time<T>(
+    deadline: Deadline,
+    work: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    tokio::time::timeout_at(deadline.last_start(0).into(), work).await.map_err(|_| too_late())?
 }
 
 pub(super) fn refuse_after(moment: Instant) -> Result<(), Problem> {
@@ -128,7 +185,7 @@ mod tests {
     }
 
     fn one_second(room: usize) -> Deadline {
-        let outlet = Outlet { room, round_trip: Duration::from_millis(20) };
+        let outlet = Outlet { room, round_trip: Duration::from_millis(20), ..Outlet::default() };
         Deadline { arrival: Instant::now(), length: Duration::from_secs(1), outlet }
     }
 
@@ -136,13 +193,14 @@ mod tests {
     fn an_answer_that_its_socket_cannot_hold_is_given_the_round_trips_that_it_needs() {
         let (deadline, hits) = (one_second(300_000), 200 * 20);
         let last_start = deadline.last_start(hits * USUAL_HIT_BYTES);
-        assert!(deadline.last_write() - last_start > 5 * deadline.outlet.round_trip);
+        assert!(deadline.last_start(0) - last_start >= 5 * deadline.outlet.round_trip);
         assert!(deadline.cut_off(of(hits), 0) + Duration::from_millis(45) < last_start);
     }
 
     #[test]
     fn a_large_answer_is_cut_off_sooner_and_not_begun_as_late() {
-        let deadline = one_second(6 << 20);
+        let outlet = Outlet { room: 6 << 20, ..Outlet::default() };
+        let deadline = Deadline { outlet, ..one_second(0) };
         let at = |millis| deadline.arrival + Duration::from_millis(millis);
         let (ordinary, large) = (200 * 10, 200 * 100);
         assert_eq!(deadline.cut_off(of(ordinary), 0), at(930));
@@ -159,7 +217,36 @@ mod tests {
         let refusal = within(20).check_answer(of(200 * 100), 30_000_000).unwrap_err();
         assert_eq!((refusal.status, refusal.fits), (503, Some(16)));
         assert!(within(20).check_answer(of(16 * 100), 2_400_000).is_ok());
-        assert!(within(600).check_answer(of(200 * 100), 30_000_000).is_ok());
+        assert_eq!(within(600).check_answer(of(200 * 100), 3_000_001).unwrap_err().fits, Some(159));
+        let unsplittable = BatchSize { items: 1, hits: 0 };
+        assert!(within(600).check_answer(unsplittable, 4_000_000).is_ok());
+    }
+
+    #[test]
+    fn the_margin_follows_the_round_trip_and_a_lag_and_a_calm_gateway_keeps_the_usual_one() {
+        let moments = |round_trip, lag| {
+            let [round_trip, lag] = [round_trip, lag].map(Duration::from_millis);
+            let deadline = Deadline {
+                outlet: Outlet { room: 6 << 20, round_trip, lag, window: 0 },
+                ..one_second(0)
+            };
+            let moments = [deadline.cut_off(of(2000), 0), deadline.last_start(300_000)];
+            moments.map(|moment| (moment - deadline.arrival).as_millis())
+        };
+        assert_eq!([moments(0, 0), moments(7, 17)], [[930, 982]; 2]);
+        assert_eq!([moments(150, 0), moments(0, 80)], [[787, 840], [742, 982]]);
+        assert_eq!(moments(2000, 2000), [500, 656]);
+    }
+
+    #[test]
+    fn an_answer_is_given_the_round_trips_of_slow_start_only_on_a_new_connection() {
+        let usual = one_second(6 << 20);
+        let cut_off = |window| {
+            let deadline = Deadline { outlet: Outlet { window, ..usual.outlet }, ..usual };
+            deadline.cut_off(of(2000), USUAL_HIT_BYTES)
+        };
+        assert_eq!(cut_off(314_000), usual.cut_off(of(0), 0));
+        assert_eq!(cut_off(314_000) - cut_off(14_000), 4 * usual.outlet.round_trip);
     }
 
     #[test]
@@ -169,7 +256,7 @@ mod tests {
         for (seconds, hit_bytes) in [(3, 150), (6, 150), (8, 150), (60, 1200)] {
             let deadline = Deadline { length: Duration::from_secs(seconds), ..short };
             let made = deadline.cut_off(size, hit_bytes) + Duration::from_millis(45);
-            assert!(made < deadline.last_start(size.hits * hit_bytes));
+            assert!(made < deadline.last_start(deadline.longest_answer()));
         }
     }
 

@@ -13,7 +13,7 @@ use identify::PreparedBatch;
 
 use super::batch_search::{self, Search, Searched};
 use super::deadline::{Deadline, refuse_after, too_late};
-use super::resource_shares::{ResourceShares, out_of_memory};
+use super::resource_shares::ResourceShares;
 use super::{Gateway, answer, caller};
 
 /// The search ends this much sooner, or a tenth of the deadline, so that its hits can be weighed.
@@ -24,6 +24,8 @@ const SLICE: Duration = Duration::from_millis(5);
 const FEW_WINNERS: usize = 50_000;
 /// More than the largest body holds, if its winners name their fields.
 const MAX_WINNERS: usize = 900_000;
+/// What a winner's q-values take as JSON.
+const RESULT_BYTES: usize = 48;
 
 pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let gateway = &gateway;
@@ -36,6 +38,8 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
             batch_search::search(gateway, &mut caller, search, for_search).await?;
         // Up to half of them are decoys.
         caller.size.items = caller.size.items.div_ceil(2);
+        // Its hits are held as values, which take no more than the copies of a search's JSON.
+        caller.answer_room(deadline).take(answer::usual_bytes(&answer, &ids))?;
         let mut search = answer::to_api(&answer, ids, view);
         let work = identify::assess_one_by_one(&prepared, &mut search, &options);
         let end = deadline.last_start(0);
@@ -101,11 +105,14 @@ pub(super) async fn q_values(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let (winners, fdr) = caller.read(gateway, body, read_winners).await?;
+        // The body has been dropped, and its claim stands for the winners' texts.
         let bytes = caller.memory.amount() + size_of_val(&winners[..]);
-        caller.memory.resize(bytes).map_err(out_of_memory)?;
+        caller.claim_more(winners.len() * (size_of::<Winner>() + RESULT_BYTES))?;
         let count = || Ok(to_json(&QValuesAnswer { results: identify::q_values(&winners, fdr) }));
         let json = match winners.len() {
-            ..=FEW_WINNERS => gateway.shares.turns.parse(&caller.researcher, bytes, count).await?,
+            ..=FEW_WINNERS => {
+                gateway.shares.turns.parse(&caller.researcher, bytes, None, count).await?
+            }
             _ => gateway.shares.turns.at_leisure(&caller.researcher, count).await?,
         };
         caller.reply(json)

@@ -1,27 +1,32 @@
 //! `GET /v1/peptides` and `POST /v1/peptides`, and `POST /v1/digest`, which gives the sequences of proteins.
 
-use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{DigestRequest, LookupRequest, Problem, SearchRequest, SequencesRequest};
+use api::{Declined, DigestRequest, LookupRequest, Problem, SearchRequest, SequencesRequest};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
-use search::{Answer, ByContext, Forms, Work};
-use serde::Serialize;
-use spectra::{SequenceKey, residues};
+use search::{Answer, ByContext, Work};
+use spectra::SequenceKey;
 
+use super::answer::counts_to_json;
+use super::answer_room::AnswerRoom;
 use super::batch_search::{self, Search, Searched};
-use super::contexts::{self, FormShares};
-use super::{Gateway, answer, caller};
+use super::json::{end_with, write, write_text};
+use super::lab_counts::{self, Rows, WantedForms, write_list};
+use super::{Gateway, caller};
 
 /// Room for the longest sequences, and for the counts of all labs in `after` and `as_of`.
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// Writing out a byte of forms takes about as long as parsing so many bytes of a body.
 const WORK_PER_FORM_BYTE: usize = 16;
-/// The JSON of one entry of `by_context` is as long as that of so many bytes of forms.
-const BYTES_PER_SHARE: usize = 3;
+/// What a sequence takes in JSON, beside its letters and its rows.
+const SEQUENCE_BYTES: usize = 26;
+/// What a digest of the most peptides that are allowed may take, as values and as JSON.
+const MAX_DIGEST_BYTES: usize = 48 << 20;
+/// The most that one residue may add to that, in a semi-tryptic digest.
+const DIGEST_BYTES_PER_RESIDUE: usize = 8 << 10;
 /// In residues, as in the digest of a protein.
 const LONGEST_USUAL_PEPTIDE: usize = 50;
 const LOST_CONTEXTS: &str = "The labs hold it in too many contexts, so those of some labs are left out. \
@@ -29,31 +34,13 @@ const LOST_CONTEXTS: &str = "The labs hold it in too many contexts, so those of 
 
 const _: () = assert!(api::MAX_LOOKUP_SEQUENCES == search::MAX_SEQUENCES);
 
-/// An [`api::LabCount`] that borrows its texts.
-#[derive(Clone, Default, Serialize)]
-struct LabCount<'a> {
-    lab: &'a str,
-    spectra: u64,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    forms: BTreeMap<&'a str, u64>,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    by_context: BTreeMap<u32, u64>,
-}
-
-#[derive(Default, Serialize)]
+/// Its rows are JSON already.
+#[derive(Default)]
 struct OneFinding<'a> {
     peptide: &'a str,
-    labs: Vec<LabCount<'a>>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    other_forms: Vec<LabCount<'a>>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    labs: Vec<u8>,
+    other_forms: Vec<u8>,
     warnings: Vec<String>,
-}
-
-#[derive(Serialize)]
-struct SequenceResult<'a> {
-    sequence: &'a str,
-    labs: &'a [LabCount<'a>],
 }
 
 enum Wanted {
@@ -73,8 +60,12 @@ pub(super) async fn one(
 ) -> Response {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let (wanted, options) =
-            gateway.shares.turns.parse(&caller.researcher, 0, || read_query(query)).await?;
+        let last_wait = caller.last_wait(query.as_ref().ok().and_then(|it| it.deadline_ms));
+        let (wanted, options) = gateway
+            .shares
+            .turns
+            .parse(&caller.researcher, 0, last_wait, || read_query(query))
+            .await?;
         drop(caller.admit(gateway, body).await?);
         let work = match &wanted {
             Wanted::Modified(peptide, _) => Work::Lookup(peptide.into()),
@@ -85,14 +76,13 @@ pub(super) async fn one(
             (caller.deadline(options.deadline()), Search::lookup(work, options));
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        let write = || {
-            let mut finding = wanted.find_in(&answer)?;
+        let work = work_to_write(&answer);
+        let write = move |room: &mut AnswerRoom| {
+            let mut finding = wanted.find_in(&answer, room)?;
             finding.warnings.extend(has_lost_contexts(&answer).then(|| LOST_CONTEXTS.to_owned()));
-            Ok::<_, Problem>(answer::lookup_to_json(&answer, finding, view))
+            counts_to_json(&answer, (view, Declined::new), room, |json| finding.write(json))
         };
-        let json =
-            gateway.shares.turns.go_on(&caller.researcher, work_to_write(&answer), write).await?;
-        caller.reply_by(deadline, json)
+        caller.write_by(gateway, deadline, work, write).await
     });
     gateway.batches.count(answering.await)
 }
@@ -105,26 +95,26 @@ pub(super) async fn many(State(gateway): State<Arc<Gateway>>, request: Request) 
         let deadline = caller.deadline(length);
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        let write = || {
+        let work = work_to_write(&answer);
+        let write = move |room: &mut AnswerRoom| {
             if sequences.len() > 1 && has_lost_contexts(&answer) {
                 return Err(Problem::too_large(
                     "the labs hold these sequences in too many contexts; ask for fewer at a time",
                 ));
             }
-            let labs = labs_by_sequence(&answer, &sequences, &|_| true)?;
-            let results = Vec::from_iter(sequences.iter().map(|sequence| SequenceResult {
-                sequence,
-                labs: labs.get(&plain(sequence)).map_or(&[], Vec::as_slice),
-            }));
-            Ok::<_, Problem>(answer::lookup_to_json(
-                &answer,
-                BTreeMap::from([("results", results)]),
-                view,
-            ))
+            room.take(sequences.iter().map(|it| SEQUENCE_BYTES + it.len()).sum())?;
+            let rows = Rows::of(&answer, &sequences, WantedForms::ALL, room)?;
+            counts_to_json(&answer, (view, Declined::new), room, |json| {
+                json.extend(br#","results":["#);
+                for sequence in &sequences {
+                    write_text(json, r#"{"sequence":"#, sequence.as_bytes());
+                    write_list(json, r#","labs":"#, rows.of_sequence(sequence));
+                    json.extend(b"},");
+                }
+                end_with(json, b']');
+            })
         };
-        let json =
-            gateway.shares.turns.go_on(&caller.researcher, work_to_write(&answer), write).await?;
-        caller.reply_by(deadline, json)
+        caller.write_by(gateway, deadline, work, write).await
     });
     gateway.batches.count(answering.await)
 }
@@ -136,11 +126,13 @@ pub(super) async fn digest(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let request = caller.read(gateway, body, read_digest_request).await?;
-        let json = gateway
-            .shares
-            .turns
-            .at_leisure(&caller.researcher, || digest_to_json(&request))
-            .await?;
+        let researcher = caller.researcher.clone();
+        let digest = || {
+            let most = request.fasta.len().saturating_mul(DIGEST_BYTES_PER_RESIDUE);
+            caller.claim_more(most.min(MAX_DIGEST_BYTES))?;
+            digest_to_json(&request)
+        };
+        let json = gateway.shares.turns.at_leisure(&researcher, digest).await?;
         caller.reply(json)
     });
     answering.await
@@ -231,25 +223,23 @@ pub(super) fn work_to_write(answer: &Answer) -> usize {
     answer.counts.values().map(|count| count.byte_count() * WORK_PER_FORM_BYTE).sum()
 }
 
-fn plain(peptide: &str) -> Vec<u8> {
-    residues(peptide.as_bytes()).collect()
-}
-
 impl Wanted {
-    fn find_in<'a>(&'a self, answer: &'a Answer) -> Result<OneFinding<'a>, Problem> {
-        let labs_of = |sequence: &String, wants: &dyn Fn(&str) -> bool| {
-            let all = labs_by_sequence(answer, std::slice::from_ref(sequence), wants)?;
-            Ok::<_, Problem>(all.into_values().next().unwrap_or_default())
+    fn find_in(&self, answer: &Answer, room: &mut AnswerRoom) -> Result<OneFinding<'_>, Problem> {
+        let mut labs_of = |sequence: &String, wants: &dyn Fn(&str) -> bool, are_listed| {
+            let (sequences, wanted) =
+                (std::slice::from_ref(sequence), WantedForms { wants, are_listed });
+            Ok::<_, Problem>(
+                Rows::of(answer, sequences, wanted, room)?.of_sequence(sequence).to_vec(),
+            )
         };
         Ok(match self {
             Wanted::Sequence(sequence) => {
-                let labs = labs_of(sequence, &|_| true)?;
+                let labs = labs_of(sequence, &|_| true, true)?;
                 OneFinding { peptide: sequence, labs, ..Default::default() }
             }
             Wanted::Unmodified(peptide) => {
-                let mut labs = labs_of(peptide, &|form| form == peptide)?;
-                labs.iter_mut().for_each(|row| row.forms.clear());
-                let other_forms = labs_of(peptide, &|form| form != peptide)?;
+                let labs = labs_of(peptide, &|form| form == peptide, false)?;
+                let other_forms = labs_of(peptide, &|form| form != peptide, true)?;
                 let is_nowhere = labs.is_empty() && other_forms.is_empty();
                 let doubt = (is_nowhere && peptide.len() > LONGEST_USUAL_PEPTIDE).then(|| {
                     "It was looked up only as one whole peptide. If it is a protein, give it as \
@@ -259,68 +249,26 @@ impl Wanted {
                 OneFinding { peptide, labs, other_forms, warnings: Vec::from_iter(doubt) }
             }
             Wanted::Sum([peptide, earlier], doubts) => {
-                let mut labs = labs_of(peptide, &|form| form == peptide || form == earlier)?;
-                labs.iter_mut().for_each(|row| row.forms.clear());
+                let labs = labs_of(peptide, &|form| form == peptide || form == earlier, false)?;
                 OneFinding { peptide, labs, warnings: doubts.clone(), ..Default::default() }
             }
             Wanted::Modified(peptide, doubts) => {
-                let labs = answer.counts.iter().map(|(&lab, count)| LabCount {
-                    lab: &answer.roster[usize::from(lab)].name,
-                    spectra: count.spectra,
-                    forms: BTreeMap::new(),
-                    by_context: FormShares::of(count).take(0),
-                });
-                OneFinding {
-                    peptide,
-                    labs: labs.collect(),
-                    warnings: doubts.clone(),
-                    ..Default::default()
-                }
+                let labs = lab_counts::of_one_form(answer, room)?;
+                OneFinding { peptide, labs, warnings: doubts.clone(), ..Default::default() }
             }
         })
     }
 }
 
-/// By the sequences' [`plain`] spelling. A form that only shares a sequence's key is left out.
-fn labs_by_sequence<'a>(
-    answer: &'a Answer,
-    sequences: &[String],
-    wants: &dyn Fn(&str) -> bool,
-) -> Result<HashMap<Vec<u8>, Vec<LabCount<'a>>>, Problem> {
-    let too_large = || {
-        Problem::too_large(
-            "the labs hold too many forms of these sequences; ask for fewer at a time",
-        )
-    };
-    let mut times_asked = HashMap::<_, usize>::new();
-    sequences.iter().for_each(|sequence| *times_asked.entry(plain(sequence)).or_default() += 1);
-    let mut labs = HashMap::<_, Vec<LabCount>>::new();
-    let mut room = Forms::MAX_BYTES_OF_ANSWER;
-    for (&ordinal, count) in &answer.counts {
-        if count.forms.byte_count() == 0 {
-            return Err(too_large());
+impl OneFinding<'_> {
+    fn write(&self, json: &mut Vec<u8>) {
+        write_text(json, r#","peptide":"#, self.peptide.as_bytes());
+        write_list(json, r#","labs":"#, &self.labs);
+        if !self.other_forms.is_empty() {
+            write_list(json, r#","other_forms":"#, &self.other_forms);
         }
-        let lab = &*answer.roster[usize::from(ordinal)].name;
-        let mut shares = FormShares::of(count);
-        for ((peptide, spectra), form) in
-            count.forms.iter().zip(0..).filter(|((it, _), _)| wants(it))
-        {
-            let sequence = plain(peptide);
-            let Some(times) = times_asked.get(&sequence) else { continue };
-            let by_context = shares.take(form);
-            // A sequence that is asked for twice is written twice.
-            room = room
-                .checked_sub(times * (peptide.len() + BYTES_PER_SHARE * by_context.len()))
-                .ok_or_else(too_large)?;
-            let rows = labs.entry(sequence).or_default();
-            let row = match rows.last_mut() {
-                Some(row) if row.lab == lab => row,
-                _ => rows.push_mut(LabCount { lab, ..LabCount::default() }),
-            };
-            row.spectra = row.spectra.saturating_add(spectra);
-            row.forms.insert(peptide, spectra);
-            contexts::add(&mut row.by_context, by_context);
+        if !self.warnings.is_empty() {
+            write(json, r#","warnings":"#, &self.warnings);
         }
     }
-    Ok(labs)
 }

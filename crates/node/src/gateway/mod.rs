@@ -2,6 +2,7 @@
 
 mod absences;
 mod answer;
+mod answer_room;
 mod batch_counts;
 mod batch_search;
 mod budget_endpoint;
@@ -18,6 +19,8 @@ mod filter_marks;
 mod freshness;
 mod gzip;
 mod identify_endpoints;
+mod json;
+mod lab_counts;
 mod lease_refresh;
 mod lookup_endpoints;
 mod pacing;
@@ -117,7 +120,7 @@ pub async fn run(
         absences: Absences::default(),
         batches: Arc::default(),
         lease_refreshes: AtomicU64::new(0),
-        hit_bytes: AtomicUsize::new(0),
+        hit_bytes: AtomicUsize::new(deadline::USUAL_HIT_BYTES),
     });
     let own = gateway.clone();
     revocations.enforce_with(move |held, new| own.directory_cache.write().enforce(new, held));

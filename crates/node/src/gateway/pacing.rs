@@ -120,7 +120,7 @@ mod tests {
         let deadline = Deadline {
             arrival: Instant::now() - Duration::from_secs(ago),
             length: Duration::from_secs(seconds),
-            outlet: Outlet { room: 1 << 20, round_trip: Duration::ZERO },
+            outlet: Outlet { room: 1 << 20, ..Outlet::default() },
         };
         pacing.wait_for_turn(&researcher.into(), &options, 200, deadline).await
     }

@@ -60,6 +60,13 @@ async fn collect(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {
     Ok(bytes)
 }
 
+/// The `deadline_ms` of a body that has not been parsed. It decides only how long that may wait.
+pub(super) fn peek_deadline_ms(json: &[u8]) -> Option<i64> {
+    const KEY: &[u8] = br#""deadline_ms""#;
+    let value = json[memchr::memmem::find(json, KEY)? + KEY.len()..].trim_ascii_start();
+    serde_json::Deserializer::from_slice(value.strip_prefix(b":")?).into_iter().next()?.ok()
+}
+
 pub(super) fn claim(memory: &mut Claim, bytes: usize) -> Result<(), Problem> {
     let spare = if bytes > FIRST_CLAIM_BYTES { SPARED_BYTES } else { 0 };
     memory.resize_sparing(bytes, spare).map_err(out_of_memory)
@@ -73,4 +80,15 @@ pub(super) fn check_length(bytes: usize) -> Result<(), Problem> {
         "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch \
          (--batch-size)"
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::peek_deadline_ms;
+
+    #[test]
+    fn a_deadline_is_found_wherever_it_stands() {
+        let bodies = [r#"{"deadline_ms":30,"k":1}"#, r#"{"spectra":[], "deadline_ms" : 40}"#, "{}"];
+        assert_eq!(bodies.map(|it| peek_deadline_ms(it.as_bytes())), [Some(30), Some(40), None]);
+    }
 }

@@ -46,9 +46,10 @@ impl<'a> RetiredLists<'a> {
     }
 
     /// What they may take in an answer over these labs.
-    pub fn usual_bytes(roster: &[Member]) -> usize {
-        let total: usize = roster.iter().map(|member| member.retired.len()).sum();
-        let omitted = if total > MAX_LISTED_RETIREMENTS { roster.len() } else { 0 };
+    pub fn usual_bytes(roster: impl Iterator<Item = &'a Member>) -> usize {
+        let add = |(labs, total), member: &Member| (labs + 1, total + member.retired.len());
+        let (labs, total) = roster.fold((0, 0), add);
+        let omitted = if total > MAX_LISTED_RETIREMENTS { labs } else { 0 };
         total.min(MAX_LISTED_RETIREMENTS) * LISTED_BYTES + omitted * OMITTED_BYTES
     }
 }
@@ -68,7 +69,7 @@ pub(super) async fn list(
     request: Request,
 ) -> Result<Response, Problem> {
     let gateway = &gateway;
-    let answering = caller::serve(gateway, request, |caller, _| async move {
+    let answering = caller::serve(gateway, request, |mut caller, _| async move {
         let Query(RetiredRequest { lab, version }) = query.map_err(|error| {
             Problem::bad_request(format!("{error}; give a lab and a version of `retired_omitted`"))
         })?;
@@ -80,11 +81,14 @@ pub(super) async fn list(
         }
         let known = lists();
         let bytes = known.iter().map(|retired| retired.len() * LISTED_BYTES).max().unwrap_or(0);
+        // The list is copied, and its JSON grows by doubling.
+        caller.claim_more(bytes * 5 / 2)?;
         let write = || {
             let retired = known.iter().find_map(|retired| at_version(retired, &version))?.to_vec();
             Some(serde_json::to_vec(&RetiredList { retired }).expect("it is plain data"))
         };
-        let json = gateway.shares.turns.parse(&caller.researcher, bytes, || Ok(write())).await?;
+        let json =
+            gateway.shares.turns.parse(&caller.researcher, bytes, None, || Ok(write())).await?;
         caller.reply(json.ok_or_else(|| {
             Problem::not_found(
                 "this gateway knows no such list; ask the one that gave the answer, or search again",

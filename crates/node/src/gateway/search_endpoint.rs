@@ -29,7 +29,8 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
             let usis: usize = answer.hits.iter().map(|(_, hit)| hit.usi.len()).sum();
             gateway.hit_bytes.store(USUAL_HIT_BYTES + usis / answer.hits.len(), Relaxed);
         }
-        caller.reply_by(deadline, answer::to_json(&answer, &ids, view))
+        let json = answer::to_json(&answer, &ids, view, &mut caller.answer_room(deadline))?;
+        caller.reply_by(deadline, json)
     });
     gateway.batches.count(answering.await)
 }

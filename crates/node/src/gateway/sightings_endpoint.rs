@@ -1,19 +1,24 @@
 //! `POST /v1/sightings`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use api::{BestMatch, Problem};
 use axum::extract::{Request, State};
 use axum::response::Response;
-use search::{Answer, SightingOptions, Work};
+use search::{Answer, Count, SightingOptions, Work};
 use serde::{Serialize, Serializer};
 use spectra::Month;
 
+use super::answer_room::AnswerRoom;
 use super::batch_search::{self, Search, Searched};
+use super::json::write;
 use super::lookup_endpoints::{has_lost_contexts, work_to_write};
 use super::{Gateway, answer, caller};
+
+/// What a row and a spectrum take in JSON, beside their texts.
+const ROW_BYTES: usize = 130;
+const SPECTRUM_BYTES: usize = 26;
 
 /// An [`api::SightingsResult`] that borrows its texts.
 #[derive(Serialize)]
@@ -49,18 +54,14 @@ pub(super) async fn answer(State(gateway): State<Arc<Gateway>>, request: Request
         let deadline = caller.deadline(length);
         let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        let write = || {
-            let results = BTreeMap::from([("results", rows_by_spectrum(&answer, &ids)?)]);
-            Ok::<_, Problem>(answer::counts_to_json(
-                &answer,
-                results,
-                view,
-                api::Declined::of_sightings,
-            ))
+        let work = work_to_write(&answer);
+        let make = move |room: &mut AnswerRoom| {
+            let results = rows_by_spectrum(&answer, &ids, room)?;
+            answer::counts_to_json(&answer, (view, api::Declined::of_sightings), room, |json| {
+                write(json, r#","results":"#, &results);
+            })
         };
-        let json =
-            gateway.shares.turns.go_on(&caller.researcher, work_to_write(&answer), write).await?;
-        caller.reply_by(deadline, json)
+        caller.write_by(gateway, deadline, work, make).await
     });
     gateway.batches.count(answering.await)
 }
@@ -77,6 +78,7 @@ fn prepare(body: &[u8]) -> Result<(Search, Duration), Problem> {
 fn rows_by_spectrum<'a>(
     answer: &'a Answer,
     ids: &'a [String],
+    room: &mut AnswerRoom,
 ) -> Result<Vec<SpectrumRows<'a>>, Problem> {
     let has_lost_rows = answer.counts.values().any(|count| count.sightings().next().is_none());
     if has_lost_rows || ids.len() > 1 && has_lost_contexts(answer) {
@@ -84,12 +86,15 @@ fn rows_by_spectrum<'a>(
         let fits = (ids.len() > 1).then_some(ids.len() as u16 / 2);
         return Err(Problem { fits, ..Problem::too_large(detail) });
     }
+    room.take(ids.iter().map(|id| SPECTRUM_BYTES + id.len()).sum())?;
+    let (mut done, all) = (0, answer.counts.values().map(Count::byte_count).sum());
     let mut results = Vec::from_iter(ids.iter().map(|id| SpectrumRows { id, sightings: vec![] }));
     for (&ordinal, count) in &answer.counts {
         let lab = &answer.roster[usize::from(ordinal)];
         // As with hits, only a lab that lies names a retired deposit.
         for row in count.sightings().filter(|row| !lab.retired.contains(&row.best.0)) {
             let Some(result) = results.get_mut(usize::from(row.entry)) else { continue };
+            room.take(ROW_BYTES + lab.name.len() + row.peptide.map_or(0, str::len))?;
             result.sightings.push(Row {
                 lab: &lab.name,
                 score: f64::from(row.hundredths) / 100.0,
@@ -100,6 +105,8 @@ fn rows_by_spectrum<'a>(
                 best: BestMatch { deposit: row.best.0, index: row.best.1 },
             });
         }
+        done += count.byte_count();
+        room.project(done, all)?;
     }
     // They are in order of lab already.
     for result in &mut results {

@@ -11,15 +11,19 @@ use std::time::Duration;
 use api::{Problem, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 /// Reading a larger body would hold up the other batches on its thread.
 const LARGE_BODY_BYTES: usize = 2 << 20;
 /// A body can take several times its size once it is parsed, so only a few larger ones are at once.
 const HUGE_BODY_BYTES: usize = 8 << 20;
 const HUGE_BODIES: usize = 2;
-/// For a turn. A body's deadline is not known before it is parsed, so this is half the usual one.
+/// For a body's turns together, however long its deadline.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// A body that would wait for longer, at the pace of those before it, is refused at once.
+const LONGEST_LIKELY_WAIT: Duration = Duration::from_millis(400);
+/// The pace is a mean over about so many turns.
+const TURNS_OF_A_PACE: u32 = 16;
 /// A queue that has not been empty for that long is no burst, and a long one helps nobody. So many
 /// requests for each place keep the threads busy.
 const LONGEST_STANDING_QUEUE: usize = 8;
@@ -32,6 +36,8 @@ pub(super) struct Turns {
     ordinary: Queue,
     large: Queue,
     huge: Queue,
+    /// For long answers, which take threads of their own.
+    writing: Semaphore,
     leisure: Semaphore,
 }
 
@@ -55,6 +61,9 @@ struct Waiting {
     since: Instant,
     /// A queue that runs empty by chance amid refusals must not pass for a new burst.
     last_refusal: Option<Instant>,
+    /// The mean time from one waiter's turn to the next, and when the latest came.
+    pace: Duration,
+    last_turn: Instant,
 }
 
 impl Turns {
@@ -65,6 +74,7 @@ impl Turns {
             ordinary: Queue::new(threads),
             large: Queue::new(threads),
             huge: Queue::new(HUGE_BODIES),
+            writing: Semaphore::new(threads.div_ceil(2)),
             leisure: Semaphore::new(1),
         }
     }
@@ -77,20 +87,24 @@ impl Turns {
         if self.queue_for(bytes).refuses() { Err(short_of_cpu()) } else { Ok(()) }
     }
 
-    /// Parses a body of so many `bytes` in its turn, or refuses it if that does not come soon.
+    /// Parses a body of so many `bytes` in its turn, or refuses it if that does not come soon, or by
+    /// its `last_wait`.
     pub async fn parse<T>(
         &self,
         researcher: &Arc<str>,
         bytes: usize,
+        last_wait: Option<std::time::Instant>,
         parse: impl FnOnce() -> Result<T, Problem>,
     ) -> Result<T, Problem> {
-        let own = self.own_turns(researcher);
-        let _own = own.queue_for(bytes).wait().await.ok_or_else(too_many_of_own)?;
-        let _shared = self.queue_for(bytes).wait().await.ok_or_else(short_of_cpu)?;
+        let (own, soon) = (self.own_turns(researcher), Instant::now() + LONGEST_WAIT);
+        let until = last_wait.map_or(soon, |last| soon.min(last.into()));
+        let _own = own.queue_for(bytes).wait(until).await.ok_or_else(too_many_of_own)?;
+        let _shared = self.queue_for(bytes).wait(until).await.ok_or_else(short_of_cpu)?;
         after_all_else(bytes, parse).await
     }
 
-    /// Does further work on so many `bytes` for a request that is under way, which is never refused.
+    /// Does further work on so many `bytes` for a request that is under way, whose deadline alone ends
+    /// the wait.
     pub async fn go_on<T>(
         &self,
         researcher: &Arc<str>,
@@ -99,6 +113,8 @@ impl Turns {
     ) -> T {
         let own = self.own_turns(researcher);
         let _own = own.queue_for(bytes).places.acquire().await.ok();
+        let _shared =
+            if bytes > LARGE_BODY_BYTES { self.writing.acquire().await.ok() } else { None };
         after_all_else(bytes, work).await
     }
 
@@ -128,9 +144,8 @@ impl Turns {
     }
 }
 
-/// The thread first does all that is ready, and looks at its sockets.
 async fn after_all_else<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
-    tokio::task::yield_now().await;
+    net::http::give_way().await;
     if bytes <= LARGE_BODY_BYTES { work() } else { tokio::task::block_in_place(work) }
 }
 
@@ -142,10 +157,17 @@ impl OwnTurns {
 
 impl Queue {
     fn new(places: usize) -> Queue {
+        let now = Instant::now();
         Queue {
             places: Semaphore::new(places),
             longest_standing: places * LONGEST_STANDING_QUEUE,
-            waiting: Mutex::new(Waiting { count: 0, since: Instant::now(), last_refusal: None }),
+            waiting: Mutex::new(Waiting {
+                count: 0,
+                since: now,
+                last_refusal: None,
+                pace: Duration::ZERO,
+                last_turn: now,
+            }),
         }
     }
 
@@ -153,20 +175,28 @@ impl Queue {
         let (mut waiting, now) = (self.waiting.lock(), Instant::now());
         let is_standing = now - waiting.since > LONGEST_WAIT
             || waiting.last_refusal.is_some_and(|then| now - then < LONGEST_WAIT);
-        let is_full = is_standing && waiting.count >= self.longest_standing;
+        let is_too_long = waiting.pace * waiting.count as u32 > LONGEST_LIKELY_WAIT;
+        let is_full = (is_standing || is_too_long) && waiting.count >= self.longest_standing;
         if is_full {
             waiting.last_refusal = Some(now);
         }
         is_full
     }
 
-    /// A place, unless the queue is full or the wait too long.
-    async fn wait(&self) -> Option<SemaphorePermit<'_>> {
+    /// A place, unless the queue is full or none is free by then.
+    async fn wait(&self, until: Instant) -> Option<SemaphorePermit<'_>> {
         if let Ok(place) = self.places.try_acquire() {
             return Some(place);
         }
         let _waiter = (!self.refuses()).then(|| Waiter::join(self))?;
-        timeout(LONGEST_WAIT, self.places.acquire()).await.ok()?.ok()
+        let place = timeout_at(until, self.places.acquire()).await.ok()?.ok()?;
+        let (Waiting { since, pace, last_turn, .. }, now) =
+            (&mut *self.waiting.lock(), Instant::now());
+        let took = now - std::mem::replace(last_turn, now).max(*since);
+        // One pause of the process must not pass for its pace.
+        *pace =
+            (*pace * (TURNS_OF_A_PACE - 1) + took.min(LONGEST_LIKELY_WAIT / 4)) / TURNS_OF_A_PACE;
+        Some(place)
     }
 }
 
@@ -217,16 +247,34 @@ mod tests {
             for _ in 0..3 {
                 let (turns, gate, begin) = (turns.clone(), gate.clone(), begin.clone());
                 let parse = move || Ok((begin.send(()), *gate.wait()));
-                tokio::spawn(async move { turns.parse(&greedy.into(), 32 << 20, parse).await });
+                tokio::spawn(
+                    async move { turns.parse(&greedy.into(), 32 << 20, None, parse).await },
+                );
             }
             begun.recv().await;
             let other = "cy".into();
-            let parsing = turns.parse(&other, 9 << 20, || Ok(()));
+            let parsing = turns.parse(&other, 9 << 20, None, || Ok(()));
             let outcome = tokio::time::timeout(Duration::from_secs(20), parsing).await;
             passed.push(outcome.ok().map(|it| it.is_ok()));
         }
         gate.set(()).unwrap();
         assert_eq!(passed, [Some(true), Some(false)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn both_waits_of_a_body_have_one_limit_and_end_by_its_deadline() {
+        let (turns, ada, ms) = (Turns::new(1), "ada".into(), Duration::from_millis);
+        let (own, _shared) = (turns.own_turns(&ada), turns.ordinary.places.acquire().await);
+        for (last_wait, waited) in [(None, LONGEST_WAIT), (Some(ms(450)), ms(450))] {
+            let (began, place) = (Instant::now(), own.parsing.places.acquire().await);
+            let free_own = async {
+                tokio::time::sleep(ms(400)).await;
+                drop(place);
+            };
+            let last_wait = last_wait.map(|after| (began + after).into_std());
+            let (outcome, ()) = tokio::join!(turns.parse(&ada, 0, last_wait, || Ok(())), free_own);
+            assert_eq!((outcome.unwrap_err().status, began.elapsed()), (503, waited));
+        }
     }
 
     /// The wait of each request that comes after so many milliseconds, and whether it got a place,
@@ -235,7 +283,7 @@ mod tests {
         let (queue, ms) = (Queue::new(1), Duration::from_millis);
         let request = async |after| {
             tokio::time::sleep(ms(after)).await;
-            let (came, place) = (Instant::now(), queue.wait().await);
+            let (came, place) = (Instant::now(), queue.wait(Instant::now() + LONGEST_WAIT).await);
             let outcome = (came.elapsed(), place.is_some());
             tokio::time::sleep(ms(10)).await;
             outcome
@@ -253,6 +301,11 @@ mod tests {
     async fn past_the_limit_every_place_is_used_and_the_rest_is_refused_at_once() {
         for every_ms in [8, 5, 2, 1] {
             let all = waits((0..5000).step_by(every_ms)).await;
+            let slow = all.iter().filter(|(wait, has_place)| !has_place && !wait.is_zero()).count();
+            assert!(
+                slow * 100 <= all.iter().filter(|(_, has_place)| !has_place).count(),
+                "{slow} at {every_ms}"
+            );
             let later = &all[2000 / every_ms..];
             let longest_wait = |has_place| Duration::from_millis(if has_place { 90 } else { 0 });
             assert!(later.iter().all(|&(wait, has_place)| wait <= longest_wait(has_place)));

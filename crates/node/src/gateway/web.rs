@@ -127,7 +127,7 @@ pub(super) async fn composition(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |caller, _| async move {
         let json =
-            gateway.shares.turns.parse(&caller.researcher, 0, || describe(&proforma)).await?;
+            gateway.shares.turns.parse(&caller.researcher, 0, None, || describe(&proforma)).await?;
         caller.reply(json)
     });
     answering.await

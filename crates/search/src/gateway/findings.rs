@@ -17,8 +17,10 @@ use std::ops::{BitAnd, BitOr};
 
 use spectra::{HitRef, SearchOptions};
 
+use super::held_replies::HeldReplies;
 use super::standings::{Pins, Standings};
 use super::thresholds::Limits;
+use crate::protocol::count::form_bytes;
 use crate::protocol::packed_batch::EntryMask;
 use crate::{BatchParams, ByContext, Count, Forms, Hits, Reply};
 
@@ -120,6 +122,17 @@ pub(super) struct Verdict {
 }
 
 impl Findings {
+    pub fn held_with(&self, reply: &Reply) -> HeldReplies {
+        let hits: usize = self.parts.iter().map(|part| part.hits.byte_count()).sum();
+        let counts = self.form_bytes.min(Forms::MAX_BYTES_OF_ANSWER)
+            + self.context_bytes.min(ByContext::MAX_BYTES_OF_ANSWER);
+        HeldReplies {
+            hits: hits + self.best.0.byte_count() + reply.hits.byte_count(),
+            counts: counts + form_bytes(&reply.counts),
+            new_labs: reply.outcomes.len(),
+        }
+    }
+
     /// Keeps a reply, which `covers` some labs at so many deposits, and others that are `disowned`.
     pub fn add(
         &mut self,

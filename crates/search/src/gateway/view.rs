@@ -11,8 +11,8 @@ use crate::bin_index::BinIndex;
 use crate::overload::cost::relative_cost;
 use crate::overload::priority::LEAST_LAB_SHARE;
 use crate::{
-    AcceptedLoss, BatchParams, CatchUpHint, EraId, IsNameless, MAX_LABS, PackedBatch, Pin, Reason,
-    Retirements, Selection, Target,
+    AcceptedLoss, BatchParams, CatchUpHint, EraId, IsNameless, KeepsReply, MAX_LABS, PackedBatch,
+    Pin, Reason, Retirements, Selection, Target,
 };
 
 /// A gateway keeps at most so many of a lab's retirements that it has only the lab's word for.
@@ -84,6 +84,7 @@ pub struct Batch {
     pub guesses: Vec<u32>,
     /// The hits that it tells are left out, and hide no hit of another lab.
     pub is_nameless: Option<IsNameless>,
+    pub keeps_reply: Option<KeepsReply>,
 }
 
 impl Batch {
@@ -364,6 +365,7 @@ impl View {
             is_of_all: *selection == Selection::default(),
             guesses: Vec::new(),
             is_nameless: None,
+            keeps_reply: None,
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a reply that has hits or a count of a search beyond a pin also has that search's word.
 
-use crate::{Named, Outcome, Reply, Request};
+use super::count::form_bytes;
+use crate::{Named, Outcome, Reason, Reply, Request};
 
 impl Reply {
     /// Says that a lab has searched the request's pin, which its [`LeafLink`](crate::LeafLink) may
@@ -35,6 +36,20 @@ impl Reply {
     pub(crate) fn drop_findings(&mut self) {
         (self.hits, self.counts) = Default::default();
         self.named.iter_mut().for_each(|(_, named)| named.is_searched = false);
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        form_bytes(&self.counts)
+    }
+
+    /// Drops a look-up's counts, for want of memory. Its labs are then `overloaded`.
+    pub fn shed_counts(&mut self) {
+        self.drop_findings();
+        self.named.clear();
+        self.unvouched.clear();
+        for (_, outcome) in self.outcomes.iter_mut().filter(|(_, it)| *it != Outcome::Late) {
+            *outcome = Outcome::Missing(Reason::Overloaded);
+        }
     }
 
     /// Orders the lists of merged replies. A hedge's twin brings a lab again, and may have searched more.

@@ -14,7 +14,7 @@ use super::lost_region::RegionReport;
 use super::restarts::{self, Restart};
 use super::sample::Exactness;
 use super::slow_labs::SlowUsage;
-use super::tally::{BatchTally, add_all};
+use super::tally::{BatchTally, LateCause, add_all};
 use super::time_spent::TimeSpent;
 use super::usage::{Counters, DutyUsage, Gauge, LOAD, MachineUsage};
 use super::{Share, Workload};
@@ -112,6 +112,10 @@ pub struct Batches {
     pub missed_by_machine: BTreeMap<usize, u64>,
     pub send_delay_p99_ms: u32,
     pub refusal_p99_ms: u32,
+    /// By the kernel's stamps, without the link and the load's own delays.
+    pub refusal_at_gateway_p99_ms: u32,
+    /// The answers that were late, by who made them so.
+    pub late: BTreeMap<LateCause, u64>,
     pub p50_ms: u32,
     pub p99_ms: u32,
     pub offered_batches: u64,
@@ -140,6 +144,8 @@ impl Batches {
         Batches {
             send_delay_p99_ms: tally.send_delays.quantile(0.99),
             refusal_p99_ms: tally.refusals.quantile(0.99),
+            refusal_at_gateway_p99_ms: tally.refusals_at_gateway.quantile(0.99),
+            late: tally.late,
             p50_ms: tally.answers.quantile(0.5),
             p99_ms: tally.answers.quantile(0.99),
             offered_batches,

@@ -5,6 +5,7 @@ use std::fmt;
 use super::report::{Batches, GOOD_SHARE_NEEDED, Report};
 use super::restarts::Restart;
 use super::slow_labs::SlowUsage;
+use super::tally::LateCause;
 use super::usage::DutyUsage;
 
 impl fmt::Display for Batches {
@@ -18,6 +19,14 @@ impl fmt::Display for Batches {
             100.0 * self.coverage_share,
             100.0 * self.refused_share
         )?;
+        if !self.late.is_empty() {
+            let [gateway, link, load] = [LateCause::Gateway, LateCause::Link, LateCause::Load]
+                .map(|cause| self.late.get(&cause).unwrap_or(&0));
+            write!(
+                f,
+                "\n  late: {gateway} written late by a gateway, {link} by the link, {load} by the load"
+            )?;
+        }
         self.reasons.iter().try_for_each(|(reason, count)| write!(f, "\n  {count:>7} x {reason}"))
     }
 }

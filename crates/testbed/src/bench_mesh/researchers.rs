@@ -1,6 +1,6 @@
 //! Sends each batch at its time, whatever became of earlier ones, and judges what comes back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,12 +15,12 @@ use super::coverage::Covered;
 use super::lost_region::LostRegion;
 use super::restarts::AfterKill;
 use super::sample::Sample;
-use super::tally::{BatchTally, add_all};
+use super::tally::{BatchTally, LateCause, add_all};
 use super::workload::{Batch, Schedule, Workload};
 use super::{faults, skim};
 use crate::checker::{Freshness, GOOD_WAIT, LabFaults, Members, Promise, Shortfall, Violation};
-use crate::http::{Http, Reply};
-use crate::load::{Clock, Researcher};
+use crate::http::Reply;
+use crate::load::{Clock, Researcher, TimedClient};
 use crate::mesh::LocalMesh;
 
 /// A researcher gives up this long after a batch's time. It bounds the batches under way.
@@ -49,17 +49,22 @@ pub struct Researchers {
     killed_labs: Vec<usize>,
     faults: LabFaults,
     lost_region: Option<LostRegion>,
-    http: Http,
     observations: Mutex<Observations>,
 }
 
 impl Researchers {
     pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: Sample) -> Self {
         let (all, regions) = (&mesh.file.researchers, mesh.plan.regions);
+        let mut clients = HashMap::new();
+        let mut client_of = |url: &String| {
+            let new = || Arc::new(TimedClient::new(url, &mesh.http));
+            clients.entry(url.clone()).or_insert_with(new).clone()
+        };
         let researchers = all.iter().zip(0..).map(|(own, number)| {
             let is_homeless = workload.kill_region == Some(number % regions);
             let next = (number % regions + 1) as usize % all.len();
-            Researcher::new(&own.token, &if is_homeless { &all[next] } else { own }.gateways)
+            let gateways = &if is_homeless { &all[next] } else { own }.gateways;
+            Researcher::new(&own.token, gateways.iter().map(&mut client_of))
         });
         let mut faults = faults::excuses(&mesh.plan, workload, schedule);
         Researchers {
@@ -77,7 +82,6 @@ impl Researchers {
             killed_labs: schedule.killed_labs.clone(),
             lost_region: LostRegion::new(&mesh.plan, workload, schedule, &mut faults),
             faults,
-            http: mesh.http.clone(),
             observations: Mutex::new(Observations {
                 batches: BatchTally::default(),
                 greedy: BatchTally::default(),
@@ -118,7 +122,9 @@ impl Researchers {
         let researcher = &self.researchers[batch.researcher as usize];
         let (connection, request_bytes) = (self.links.take(batch.researcher), body.len());
         let sent = clock.now();
-        let reply = researcher.search(&self.http, body, clock, batch.scheduled + TIMEOUT).await;
+        let reply = researcher.search(body, clock, batch.scheduled + TIMEOUT).await;
+        let at_gateway = reply.as_ref().map_or(Duration::ZERO, |(_, took)| *took);
+        let reply = reply.map(|(reply, _)| reply);
         let during = sent..clock.now();
         let bytes = [request_bytes, reply.as_ref().map_or(0, |reply| reply.body.len())];
         let on_the_way = self.links.give_back(batch.researcher, connection, bytes);
@@ -200,13 +206,19 @@ impl Researchers {
                     lacked: is_in_time.then_some(killed_and_lacking),
                 });
             }
+            if matches!(shortfall, Some((Shortfall::Late, _))) {
+                *tally.late.entry(LateCause::of(at_gateway, on_the_way)).or_default() += 1;
+            }
             tally.count(since_warm_up.as_secs(), batch.spectra as u64, shortfall);
             let machines = BTreeSet::from_iter(missed.iter().map(|&lab| self.machine_of_lab[lab]));
             add_all(&mut tally.missed_by_machine, machines.into_iter().map(|machine| (machine, 1)));
             tally.send_delays.record(sent.saturating_sub(batch.scheduled));
             match reply {
                 Ok(Reply { status: 200, .. }) => tally.answers.record(wait),
-                Ok(_) => tally.refusals.record(wait),
+                Ok(_) => {
+                    tally.refusals.record(wait);
+                    tally.refusals_at_gateway.record(at_gateway);
+                }
                 Err(_) => {}
             }
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::coverage::CoverageTally;
 use super::lost_region::RegionTally;
 use super::restarts::AfterKill;
-use crate::checker::Shortfall;
+use crate::checker::{GOOD_WAIT, Shortfall};
 
 /// How many durations fell in each millisecond.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +48,31 @@ pub fn add_all<K: Ord, V: Default + AddAssign>(
     }
 }
 
+/// Who made an answer late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LateCause {
+    /// Its last byte reached the load's socket over a deadline after the request's first had left.
+    Gateway,
+    /// It was written in time, and the researcher's simulated link made it late.
+    Link,
+    /// It would have been in time, had the load sent it when it was due and read it when it came.
+    Load,
+}
+
+impl LateCause {
+    /// `at_gateway` is by the kernel's stamps.
+    pub fn of(at_gateway: Duration, on_the_way: Duration) -> LateCause {
+        if at_gateway > GOOD_WAIT {
+            LateCause::Gateway
+        } else if at_gateway + on_the_way > GOOD_WAIT {
+            LateCause::Link
+        } else {
+            LateCause::Load
+        }
+    }
+}
+
 /// What became of the batches that were scheduled in the measured time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BatchTally {
@@ -65,6 +90,11 @@ pub struct BatchTally {
     pub missed_by_machine: BTreeMap<usize, u64>,
     pub answers: Waits,
     pub refusals: Waits,
+    /// By the kernel's stamps, without the link and the load's own delays.
+    #[serde(default)]
+    pub refusals_at_gateway: Waits,
+    #[serde(default)]
+    pub late: BTreeMap<LateCause, u64>,
     /// How long after its time a batch was sent: the load's own fault, but part of the wait.
     pub send_delays: Waits,
     /// To be judged again, once it is known when the killed labs were back.
@@ -120,8 +150,25 @@ impl BatchTally {
         add_all(&mut self.missed_by_machine, other.missed_by_machine);
         self.answers.absorb(other.answers);
         self.refusals.absorb(other.refusals);
+        self.refusals_at_gateway.absorb(other.refusals_at_gateway);
+        add_all(&mut self.late, other.late);
         self.send_delays.absorb(other.send_delays);
         self.lost_region.absorb(other.lost_region);
         self.after_kill.extend(other.after_kill);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_answer_is_the_gateways_only_if_the_kernels_stamps_say_so() {
+        let cause = |times: [u64; 2]| {
+            let [at_gateway, on_the_way] = times.map(Duration::from_millis);
+            LateCause::of(at_gateway, on_the_way)
+        };
+        let causes = [[1001, 40], [980, 40], [940, 40]].map(cause);
+        assert_eq!(causes, [LateCause::Gateway, LateCause::Link, LateCause::Load]);
     }
 }

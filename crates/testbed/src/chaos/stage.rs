@@ -12,7 +12,7 @@ use generator::{LabProfile, LabSource, World};
 
 use super::history::History;
 use crate::http::{Http, Reply};
-use crate::load::{Clock, Curator, Researcher, TimedClient};
+use crate::load::{Clock, Curator, TimedClient};
 use crate::mesh::{LocalMesh, Mesh};
 
 /// How long anything may take to come right once nothing is wrong with it.
@@ -75,13 +75,14 @@ impl Stage {
         let mut labs: Vec<_> = labs.collect();
         let departing_labs = labs.split_off(labs.len() - departing_labs);
         let gateways = mesh.file.nodes.iter().filter(|node| node.role == NodeRole::Gateway);
-        let gateways = gateways.zip(&mesh.file.gateways).map(|(node, url)| {
-            Ok(Gateway { name: node.name.clone(), client: TimedClient::new(url)? })
+        let gateways = gateways.zip(&mesh.file.gateways).map(|(node, url)| Gateway {
+            name: node.name.clone(),
+            client: TimedClient::new(url, &mesh.http),
         });
         Ok(Stage {
             labs,
             departing_labs,
-            gateways: gateways.collect::<anyhow::Result<_>>()?,
+            gateways: gateways.collect(),
             http: Http::default(),
             history: RefCell::default(),
             diary: keep_diary(File::create(mesh.folder.path().join("chaos.log"))?),
@@ -125,9 +126,8 @@ impl Stage {
     ) -> Option<Reply> {
         let mesh = &self.mesh.file;
         let body = serde_json::to_vec(request).expect("a request is plain data").into();
-        let researcher =
-            Researcher::new(&mesh.researchers[researcher].token, [&mesh.gateways[gateway]]);
-        researcher.search(&self.http, body, self.clock, self.now() + timeout).await.ok()
+        let url = format!("{}/v1/search", mesh.gateways[gateway]);
+        self.http.post(&url, &mesh.researchers[researcher].token, body, timeout).await.ok()
     }
 
     pub fn now(&self) -> Duration {

@@ -4,32 +4,34 @@
 //! time runs from just before the request's first write to the kernel's stamp on the reply's last
 //! byte. That is never less than the gateway took.
 
-use std::cell::RefCell;
 use std::io;
-use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant, SystemTime};
 
+use anyhow::Context as _;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::{Method, header};
+use hyper::{Method, Uri, header};
 use hyper_util::rt::TokioIo;
 use net::http::receive_timestamped;
 use nix::sys::socket::{MsgFlags, setsockopt, sockopt};
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio_rustls::TlsConnector;
 
-use crate::http::{self, IDLE_LIMIT, NoReply, Reply};
+use crate::http::{self, Http, IDLE_LIMIT, NoReply, Reply};
 
 /// Room for a whole answer, whose last byte would otherwise wait for the client to read its first.
 const RECEIVE_BYTES: u32 = 1 << 20;
 
 pub struct TimedClient {
-    address: SocketAddr,
-    idle: RefCell<Vec<(Line, Instant)>>,
+    url: String,
+    tls: TlsConnector,
+    idle: Mutex<Vec<(Line, Instant)>>,
 }
 
 struct Line {
@@ -44,9 +46,9 @@ struct Stamps {
 }
 
 impl TimedClient {
-    pub fn new(url: &str) -> anyhow::Result<TimedClient> {
-        let address = url.trim_start_matches("http://").parse()?;
-        Ok(TimedClient { address, idle: RefCell::default() })
+    /// It trusts the certificates that `http` does.
+    pub fn new(url: &str, http: &Http) -> TimedClient {
+        TimedClient { url: url.to_owned(), tls: http.tls.clone().into(), idle: Mutex::default() }
     }
 
     /// The reply, and how long it took.
@@ -59,11 +61,13 @@ impl TimedClient {
     ) -> Result<(Reply, Duration), NoReply> {
         http::within(limit, async {
             let mut request = http::request(Method::POST, path, token, body)?;
-            request.headers_mut().insert(header::HOST, self.address.to_string().parse()?);
+            let url: Uri = self.url.parse()?;
+            let address = url.authority().context("the gateway's URL has no host")?.as_str();
+            request.headers_mut().insert(header::HOST, address.parse()?);
             let (response, line) = loop {
                 let (mut line, is_new) = match self.reuse() {
                     Some(line) => (line, false),
-                    None => (self.dial().await?, true),
+                    None => (self.dial(&url, address).await?, true),
                 };
                 // An idle line may have been closed. Only what was never written is sent again.
                 let _ = line.sender.ready().await;
@@ -80,33 +84,49 @@ impl TimedClient {
             let Some((sent, received)) = first_sent.zip(last_received) else {
                 anyhow::bail!("a reply came before the request");
             };
-            self.idle.borrow_mut().push((line, Instant::now()));
+            lock(&self.idle).push((line, Instant::now()));
             Ok((reply, received.duration_since(sent)?))
         })
         .await
     }
 
     fn reuse(&self) -> Option<Line> {
-        let mut idle = self.idle.borrow_mut();
+        let mut idle = lock(&self.idle);
         idle.retain(|(_, since)| since.elapsed() < IDLE_LIMIT);
         idle.pop().map(|(line, _)| line)
     }
 
-    async fn dial(&self) -> anyhow::Result<Line> {
-        let socket = TcpSocket::new_v4()?;
+    async fn dial(&self, url: &Uri, address: &str) -> anyhow::Result<Line> {
+        let address = lookup_host(address).await?.next().context("the gateway has no address")?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_nodelay(true)?;
         socket.set_recv_buffer_size(RECEIVE_BYTES)?;
         setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
-        let (socket, stamps) = (socket.connect(self.address).await?, Arc::<Mutex<_>>::default());
+        let (socket, stamps) = (socket.connect(address).await?, Arc::<Mutex<_>>::default());
         let stream = StampedStream { socket, stamps: stamps.clone() };
-        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(connection);
+        let sender = if url.scheme_str() == Some("https") {
+            let name =
+                ServerName::try_from(url.host().unwrap_or_default().trim_matches(['[', ']']))?;
+            speak_http(self.tls.connect(name.to_owned(), stream).await?).await?
+        } else {
+            speak_http(stream).await?
+        };
+        // The request's time begins after the handshake, in which this client may have been slow.
+        *lock(&stamps) = Stamps::default();
         Ok(Line { sender, stamps })
     }
 }
 
-fn lock(stamps: &Mutex<Stamps>) -> std::sync::MutexGuard<'_, Stamps> {
-    stamps.lock().expect("no holder panics")
+async fn speak_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> hyper::Result<SendRequest<Full<Bytes>>> {
+    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+fn lock<T>(shared: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    shared.lock().expect("no holder panics")
 }
 
 struct StampedStream {
@@ -178,7 +198,10 @@ mod tests {
         // The kernel starts dating packets in the background.
         setsockopt(&listener, sockopt::ReceiveTimestamp, &true).unwrap();
         sleep(DELAY);
-        let client = TimedClient::new(&listener.local_addr().unwrap().to_string()).unwrap();
+        let client = TimedClient::new(
+            &format!("http://{}", listener.local_addr().unwrap()),
+            &Http::default(),
+        );
         let (asked, mut was_asked) = tokio::sync::mpsc::unbounded_channel();
         let (answered, was_answered) = channel();
         std::thread::spawn(move || {

@@ -152,6 +152,9 @@ impl PendingBatch {
     pub fn merge(&mut self, fanout: u64, mut reply: Reply) {
         let rounds = &self.findings.rounds;
         let Ok(round) = rounds.binary_search_by_key(&fanout, |round| round.fanout) else { return };
+        if self.batch.keeps_reply.as_ref().is_some_and(|it| !it(self.findings.held_with(&reply))) {
+            return;
+        }
         let (mut covers, mut disowned) = (Vec::with_capacity(reply.outcomes.len()), Vec::new());
         let is_filtered = self.batch.params.context.as_ref().is_some_and(|it| !it.keeps_all());
         let mut heard_twice = Vec::new();
