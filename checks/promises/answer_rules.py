@@ -10,6 +10,7 @@ STALL_NOTICE = 1.5  # Half a second is promised, from when a lab is first asked.
 HEALING = 15  # A lab whose region is lost is covered again so soon.
 HANDSHAKE = 0.1  # What a gateway takes beyond this to answer the first bytes of TLS counts against the deadline.
 FROZEN = "a request that a gateway held when it was frozen with its clocks was answered late"
+STOOD_STILL = "an answer was late by less than the machine stood still just then"
 REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended", "outdated"}
 
 
@@ -29,15 +30,22 @@ def bears_a_kills_stamp(h, ask):
                for fault in h.faults(ask["got"], ask["got"]))
 
 
+def stood_still(h, due, got):
+    """No timer helps a gateway whose core is taken inside its one system call. That shows as a sleeper who woke late on that core, from before the answer was due until it came."""
+    return any(each["at"] - each["late"] - 0.01 <= due and got <= each["at"] + 0.01 and got - due < each["late"] for each in h.of("woke_late"))
+
+
 def on_time(h, ask):
     sent, got, deadline, gateway = ask.get("sent", ask["began"]), ask["got"], ask["deadline_ms"] / 1000, ask["gateway"]
     held = max(0, ask.get("handshake", 0) - HANDSHAKE)
-    is_late = ask["status"] == 200 and got > sent - held + deadline and not ask.get("reader") and not bears_a_kills_stamp(h, ask)
+    is_late = ask["status"] == 200 and got > sent - held + deadline and not ask.get("reader") and not bears_a_kills_stamp(h, ask) and not ask.get("bears_the_ends_stamp")
     state = is_late and "a gateway that was " + "/".join(sorted({fault["kind"] for fault in h.faults(sent - held, got) if gateway in fault["nodes"]}) or ["left alone"])
     frozen = sum(min(fault["end"], got) - max(fault["start"], sent - held) for fault in h.faults(sent - held, got)
                  if fault["kind"] == "freeze" and gateway in fault["nodes"] and ask["began"] < fault["firm"][0]) if is_late else 0
     if is_late and got - frozen <= sent - held + deadline:
         yield "TIM-1", FROZEN, got, f"after {got - sent + held:.2f} s of {deadline}, of which its clocks missed {frozen:.2f} s"
+    elif is_late and stood_still(h, sent - held + deadline, got):
+        yield "TIM-1", STOOD_STILL, got, f"{(got - sent + held - deadline) * 1000:.1f} ms after a deadline of {ask['deadline_ms']} ms, from {state}"
     elif is_late and got <= sent + deadline:
         yield "TIM-1", f"a late answer after a slow handshake with {state}", got, f"{held:.2f} s in the handshake, and {got - sent:.2f} s more of {deadline}"
     elif is_late:

@@ -25,6 +25,14 @@ WATCHED = (1, 2)  # The researchers whose permissions change.
 BAD = [({"k": 0}, 400), ({"nonsense": 1}, 400), ({"precursor_ppm": 5, "precursor_da": 1}, 400), ({"labs": ["no-such-lab"]}, 400), ({}, 401)]
 
 
+def has_ended(link):
+    """A gateway that stops closes its idle connections, and Linux dates an answer that is still unread anew when the end joins it."""
+    try:
+        return not link.recv(1, socket.MSG_PEEK)
+    except OSError:
+        return False
+
+
 class Client:
     def __init__(self, layout, shared, folder, seed, name):
         self.layout, self.shared, self.seed = layout, shared, seed
@@ -231,6 +239,8 @@ class Client:
         self.flying[ask["gateway"]] -= 1
         if not state["wake"]:
             self.selector.unregister(link)
+        if not error and ask["got"] > ask["began"] + ask["deadline_ms"] / 1000 and state["head"].get("connection") != "close":
+            ask["bears_the_ends_stamp"] = has_ended(link)
         if error or state["out"] or ask.get("reader") or state["head"].get("connection") == "close":
             link.close()
         else:

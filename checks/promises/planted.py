@@ -44,6 +44,12 @@ def lose(reason):
     return forge
 
 
+def answer_late_on_a_calm_machine(h, ask):
+    """It must fail even the short check."""
+    h.events = {**h.events, "woke_late": []}
+    ask.update(got=ask["sent"] + ask["deadline_ms"] / 1000 + 0.0005, reader=None, bears_the_ends_stamp=False)
+
+
 def go_stale(h, ask):
     assert not ask["scope"]
     lab = next(iter(ask["body"]["coverage"]["covered"]))
@@ -132,7 +138,7 @@ IN_ANSWERS = [
     ("LIV-1", give_up_early_under_load), ("OPS-2", drop_at_sigterm_after_a_pause),
     ("TIM-1", lambda h, ask: ask.update(handshake=ask["deadline_ms"] / 1000 + 0.2, reader=None)),
     ("FRE-1", go_stale), ("REM-2", revive), ("ACC-1", answer_the_blocked),
-    ("TIM-1", lambda h, ask: ask.update(got=ask["sent"] + ask["deadline_ms"] / 1000 + 0.0005, reader=None)),
+    ("TIM-1", answer_late_on_a_calm_machine),
     ("TIM-2", lambda h, ask: (lose("")(h, ask), ask.update(status=None, error="closed", received=0, reader=None))),
     ("TIM-3", lambda h, ask: ask.update(status=503, type="application/problem+json", body={"detail": "full"}, retry_after=None)),
 ]
@@ -371,7 +377,9 @@ def plant_in_answers(h, files, waiting):
                 except (AssertionError, KeyError, IndexError, StopIteration, ValueError):
                     continue
                 waiting.remove((promise, forge))
-                yield promise, count(verdict.check_search(changed, forged, Counter()))[promise] > count(verdict.check_search(h, ask, Counter()))[promise]
+                found = list(verdict.check_search(changed, forged, Counter()))
+                is_pardoned = promise == "TIM-1" and not changed.of("woke_late") and all(verdict.rests_on_timing(*each[:2]) for each in found if each[0] == promise)
+                yield promise, not is_pardoned and count(found)[promise] > count(verdict.check_search(h, ask, Counter()))[promise]
     yield from ((promise, False) for promise, _ in waiting)
 
 

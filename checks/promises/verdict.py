@@ -7,17 +7,18 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 from . import capacity, contexts, cores, limits, omitted, removal_rules, repairs, replacement_rules, steady_size, strain_rules, upgrade_rules, whole_runs
-from .answer_rules import check_search
+from .answer_rules import STOOD_STILL, check_search
 from .history import RECOVERY, merged
 from .lab_rules import nodes, numbers, receipts, replies, the_end
 from .wire import events
 
-TIMED = {"TIM-1", "TIM-2", "TIM-5", "FRE-3", "LIV-1", "LIV-2", "LIV-3", "LIV-4", "LIV-5", "LIV-7", "LIV-8", "LIV-12", "LIV-13", "CLI-10"}
+TIMED = {"TIM-2", "TIM-5", "FRE-3", "LIV-1", "LIV-2", "LIV-3", "LIV-4", "LIV-5", "LIV-7", "LIV-8", "LIV-12", "LIV-13", "CLI-10"}
 
 
 def rests_on_timing(promise, kind):
-    """A slow machine alone can cause these: a reply was late or refused, or it named a healthy lab as missing. None misleads anybody."""
-    return promise in TIMED or promise in ("SAV-2", "MEM-1") and kind.startswith("a running lab with")
+    """A slow machine alone can cause these: a batch was refused or got no reply, or a healthy lab was missing. None misleads anybody.
+    A late answer is not among them, since a slow gateway must refuse."""
+    return promise in TIMED or kind == STOOD_STILL or promise in ("SAV-2", "MEM-1") and kind.startswith("a running lab with")
 
 
 def searches(path):
