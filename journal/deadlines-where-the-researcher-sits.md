@@ -54,6 +54,9 @@ At first parsing always waited for a quiet thread. W294's probe in plain HTTP th
 That was a wrong guess at the cause: 0.5.0 failed the probe on those cores too, with 74, while their neighbours were busy. We kept the condition, since it leaves plain HTTP as it was measured.
 The slow refusals that are left all belong to the first half second: [GA2](bugs/GA2-sudden-flood-over-tls-is-refused-late.md).
 
+The final build's limit, at which 99% are answered, was 101 in the probe's steps. From the third second on, it answered 112 a second of 203, and 43 of 507. None was late, and 99% of the refusals came within 99 and 179 ms.
+At 132 a second it refused 1 to 8% in four runs, where 0.5.0 refused none in its one run. So near its limit a starved gateway may now refuse a little sooner. We did not trace that.
+
 ## A calm gateway
 
 `bench mesh --labs 16 --spectra-per-lab 20000 --wan global --batches-per-s 100 --mean-batch 100 --seconds 12` ran twice with each build, in turn, on four cores of its own.
