@@ -25,7 +25,8 @@ async fn a_gateway_counts_waits_partial_answers_and_refusals_and_names_nobody() 
     assert_eq!(rise(r#"partial_answers_total{reason="suspended"}"#), 3.0);
     assert_eq!(rise(r#"missing_labs_total{reason="suspended"}"#), 6.0);
     assert_eq!(rise(r#"search_seconds_bucket{le="+Inf"}"#), 3.0);
-    assert!((1e-6..began.elapsed().as_secs_f64()).contains(&rise("search_seconds_sum")));
+    // A request that comes while its gateway stands still counts from the start of that pause.
+    assert!((1e-6..began.elapsed().as_secs_f64() + 1.0).contains(&rise("search_seconds_sum")));
     let totals = ["answered", "complete", "refused"].map(|it| rise(&format!("batches_{it}_total")));
     assert_eq!(totals, [3.0, 0.0, 0.0]);
 

@@ -202,10 +202,16 @@ impl HttpListener {
     }
 
     async fn accept(&mut self, wake: &FirstWake) -> (TcpStream, SocketAddr) {
-        let mut accept = pin!(socket::accept(&self.socket));
-        let (accepted, woken) =
-            poll_fn(|context| wake.poll(context, |context| accept.as_mut().poll(context))).await;
-        self.woken = woken.unwrap_or(self.woken);
+        let (mut accept, mut was_empty) = (pin!(socket::accept(&self.socket)), false);
+        let (accepted, woken) = poll_fn(|context| {
+            let polled = wake.poll(context, |context| accept.as_mut().poll(context));
+            was_empty |= polled.is_pending();
+            polled
+        })
+        .await;
+        // The task may have been woken for something else, just as the connection came.
+        self.woken =
+            woken.or_else(|| was_empty.then(std::time::Instant::now)).unwrap_or(self.woken);
         accepted
     }
 
