@@ -941,3 +941,9 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The probes of slow links, and `slow_lab_makes_every_deadline_too_short` | Their controls needed an answer of over 1 MiB from a small socket. The first now has 60 spectra, and a refused batch must be answered whole at the size of `fits`. The other has `k` = 35 in place of 50 | The same verdicts, on answers that are still allowed. No second reader yet |
 | `starved_gateway_misdates_requests` | Its scene counts as staged if answers come within 300 ms of the deadline, and no longer 150, since the margin now follows the lag | The same verdict. The wider margin could hide a misdated request, so a unit test checks the date. No second reader yet |
 | `a_gateway_counts_waits_partial_answers_and_refusals_and_names_nobody` | Three waits may add up to a second more than the test's own clock shows. A request now counts from the start of even a short pause, and on busy cores the test failed by that | **Weaker** by that second. No second reader yet |
+| `a_name_follows_the_account_and_never_the_address`, `only_the_list_or_the_claim_admits` (AS2) | An owner with another name's listed address is now refused, which a new test demands | The old one required the bug. No second reader yet |
+| `test_a_revoked_person_cannot_log_in_again_even_after_a_restore` (LG1) | A token by hand no longer lets the account log in. It must be refused, and get in once it is listed | Stricter. No second reader yet |
+| The probes of OP5, OP12 and OP14 | Their setup revokes the harness's researcher with `--email`, since that now exits with 3 otherwise (JN25). That of OP14 repeats the commands from `admin log`, as its promise says, and not as typed | The same assertions. No second reader yet |
+| The probes of AS1 and AS8 | The first names the setting that stands for Google's issuer on loopback. The second runs `unbind-account --all`, where it tried `--replace` | The same assertions. No second reader yet |
+| `test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named`, and the sync of the restore test | The first is refused with the first name, which the directory now knows. The sync exits with 3 for the researchers of `up`, who have no address | The same refusals, and the warning is checked. No second reader yet |
+| The probe of Q13 | The contract now charges by bins. It demands a charge for each window that touches the bin, and none for the others | **Weaker** for windows between the bin's edge and the precursor, by decision. No second reader yet |

@@ -15,7 +15,7 @@ With 3,000 researchers, the administrator sent 3,000 secrets by hand. [The guide
 
 UserInfo is not optional: `oidc-provider` leaves `email` out of the ID token, as the specification allows.
 
-## The directory is unchanged
+## The directory in 0.5.0
 
 A login is the admission of a sheet with one row. That never lifts a revocation, and fails if the researcher has changed since the cursor that the registrar read first.
 The owner of a name is written as a taken name with a space in it, as losses are. So logins need no level, and keepers give owners back after a restore. The folder has a second copy, for a directory on empty disks.
@@ -25,6 +25,26 @@ Matching a claim against the names in the directory would have needed no list. B
 
 Two holes showed in the design, and the restore test has both. A listed person who is revoked before their first login could have come back by a claim, under their address, so a revocation takes that name too.
 And after a restore the directory does not list those who have logged in since the backup, so `--sync` reads the folder's list as well.
+
+## Who is who outlasts both backups
+
+In 0.5.0 each command worked out for itself who a row was, and only the folder had the list. Nine bugs came of that, and a restored folder could give a name to a stranger for good ([OP5](bugs/OP5-repeated-sheet-does-not-mend-a-restored-login-list.md)).
+
+| Option | Why, or why not |
+|---|---|
+| Mend each command's test of "repeated" | A restored folder would still admit the mistyped address, until the sheet is repeated |
+| Keep a version of the whole list in the directory | It finds a stale folder, but must then refuse every login, and cannot say which sheets to repeat |
+| Keep each row in the directory, with an edition (chosen) | The folder and the directory are joined by the highest edition, in `admin/people.rs`, for every command and login |
+
+The record has no groups. Nodes give back 256 records in a request of at most 128 KiB, and 16 groups can take a kilobyte. So if both backups lack a person, their login is refused until their sheet is repeated.
+A daily `--expires 365` would have made 3,000 records a day, or some 150 MB a year. So a date that only moves on in that way stays in the folder, where a restore can only shorten it.
+
+An unbinding is a moment: accounts that got the name before it have lost it. A list of unbound accounts could not be undone, and a repeated `--all` would have hit the new owners.
+We first meant to shorten a token by a second, earlier expiry. Gateways of 0.5.0 read the expiry only with the token, so the token is replaced instead.
+
+`login/model_tests/` runs random sheets, logins, revocations, unbindings and restores of either backup on a real folder and a real replica, against a model that forgets nothing. Between a restore and its mending, a login may be refused but never be wrong.
+Its first 300 seeds found four faults. `add-to-group` took a revoked person whose last token a restore had lost. After both restores, an old token made somebody who had come back pass for revoked.
+A forgotten guest lost their group on being listed. And a repeated `add-researcher --email` was refused for a later row.
 
 ## A new token at each login
 

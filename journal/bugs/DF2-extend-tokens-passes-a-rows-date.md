@@ -1,6 +1,6 @@
 # DF2: `extend-tokens NAME` extends a login's token beyond its row's date
 
-It is open. Found by the tester of the operator's tools, in 0.5.0.
+Found by the tester of the operator's tools, in 0.5.0.
 
 ## How it shows
 
@@ -10,10 +10,13 @@ It is open. Found by the tester of the operator's tools, in 0.5.0.
 
 Only `--sheet` passes such people over.
 
-## Proposed fix
+## The fix
 
-Hold every extension of a login's token to its row's date.
+An extension of a listed person's token ends at their row's date, and the command says so.
+
+**Cost.** `extend-tokens` reads the folder's list.
 
 ## Tests
 
-There is none yet: it was only read, and no probe is written yet.
+- `no_extension_outlasts_the_rows_date` in `crates/admin/src/login/model_tests/scenes.rs`
+- [`extension_outlasts_the_rows_date`](../../checks/probes/logins/extension_outlasts_the_rows_date.py)

@@ -1,6 +1,6 @@
 # JN25: A revoked researcher logs in again by a claim
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,19 +10,21 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 The folder has no address for them (`crates/admin/src/login/granting.rs`).
 
-## Proposed fix
-
-`revoke-researcher` exits with 3 if claims admit people and it knows no address.
-
 ## As the tester of suspected losses staged it
 
 - **Promise.** LOGIN-5: `revoke-researcher` ends "every later login, whatever claims the account has".
 - **It takes** `[admit]`, and a researcher who came by `admin add-researcher`.
 - **What happens.** The revocation exits with 0 and no warning. The same account then logs in under its address as a name, and searches.
 - **Cause.** The folder has no address for that name (`crates/admin/src/login/granting.rs`).
-- **Fix.** Exit with 3 if claims admit people and no address is known, and take `--email`.
-- **Probe.** `revoked_researcher_logs_in_by_a_claim.py`, which needs `cryptography`. The half about `--sync` after a restore was not tried.
+
+## The fix
+
+`add-researcher` and `revoke-researcher` take `--email`. With `[admit]`, a revocation exits with 3 if the mesh knows neither an address nor an account, since nothing then tells that person from a stranger. From level 18 on, the addresses outlast a restore of the folder. `--sync` also sees the guests whom a restored directory has forgotten.
+
+**Cost.** With `[admit]`, revoking a pipeline that has no address exits with 3 too.
 
 ## Tests
 
-[`revoked_researcher_logs_in_by_a_claim`](../../checks/probes/logins/revoked_researcher_logs_in_by_a_claim.py) is expected to fail.
+- [`revoked_researcher_logs_in_by_a_claim`](../../checks/probes/logins/revoked_researcher_logs_in_by_a_claim.py)
+- `one_person_has_one_name_whatever_is_restored` in `crates/admin/src/login/model_tests/mod.rs`
+- `a_revocation_names_whom_it_may_have_missed` in `crates/admin/src/login/model_tests/scenes.rs`

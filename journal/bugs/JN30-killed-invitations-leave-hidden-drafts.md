@@ -1,6 +1,6 @@
 # JN30: A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,15 +10,18 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 All three were left as they are.
 
-## Proposed fix
-
-Sweep the drafts at the next run, warn of such a name, and drop a summary with its link.
-
 ## As the tester of suspected losses staged it
 
 - A killed `invite-labs` leaves a whole invitation as `.hill-0.invitation.XXXXXX` in `to-send`, and the repeat does not sweep it. Probe: `killed_invitations_leave_hidden_drafts.py`
 - A file named `=1+1.mgf` begins a row of `psms.pin` with that formula. CLIENT-7 does not cover that file, so it has no probe. `results.ssl` has an absolute path, and is safe. The leaf's bins were not tried.
 
+## The fix
+
+`invite-labs` removes the drafts of invitations from its folder, and `add-researchers` those of its file of tokens. The formula is [LG3](LG3-pin-file-can-have-a-formula.md), and the leaf's bins are [LG4](LG4-leaf-keeps-a-former-labs-bins.md).
+
+**Cost.** None.
+
 ## Tests
 
-[`killed_invitations_leave_hidden_drafts`](../../checks/probes/operating/killed_invitations_leave_hidden_drafts.py) is expected to fail.
+- [`killed_invitations_leave_hidden_drafts`](../../checks/probes/operating/killed_invitations_leave_hidden_drafts.py)
+- `only_drafts_of_invitations_are_removed` in `crates/admin/src/lab_intake.rs`

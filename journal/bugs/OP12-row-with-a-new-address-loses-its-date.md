@@ -1,6 +1,6 @@
 # OP12: Once a listed person's address changes, their row's date no longer counts
 
-It is open. Found in 0.5.0 by the tester of the operator's tools.
+Found in 0.5.0 by the tester of the operator's tools.
 
 ## How it shows, and why
 
@@ -8,9 +8,14 @@ It is open. Found in 0.5.0 by the tester of the operator's tools.
 - **It takes** plain use: the row of somebody who has logged in gets their new address.
 - **What happens.** `add-researchers people.csv --login --sync` exits with 0, and counts the row among "Skipped, since the name is taken", in every later run too. The person goes on logging in beyond the row's date, even if that is past. `--replace` refuses a date in the past.
 - **Cause.** `is_repeated` in `list_for_login` (`crates/admin/src/intake/listing.rs`) compares addresses, although the address "matters only until the first login". OP5 has the same line.
-- **A sound fix.** For a listed name that has an owner, take the row's date and note its address.
-- **Probe.** `row_with_a_new_address_loses_its_date.py`
+
+## The fix
+
+With `--sync`, `--skip-existing` or `--replace`, the row of a name that has an owner is taken whatever its address. A token that would outlast the row's date is ended.
+
+**Cost.** Somebody whose date is brought forward logs in once more.
 
 ## Tests
 
-[`row_with_a_new_address_loses_its_date`](../../checks/probes/logins/row_with_a_new_address_loses_its_date.py) is expected to fail.
+- [`row_with_a_new_address_loses_its_date`](../../checks/probes/logins/row_with_a_new_address_loses_its_date.py)
+- `one_person_has_one_name_whatever_is_restored` in `crates/admin/src/login/model_tests/mod.rs`

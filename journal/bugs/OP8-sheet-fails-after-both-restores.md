@@ -1,6 +1,6 @@
 # OP8: After the directory and the administrator's folder are restored together, no flag lets a sheet be repeated
 
-It is open. Found in 0.5.0 by the tester of the operator's tools.
+Found in 0.5.0 by the tester of the operator's tools.
 
 ## How it shows, and why
 
@@ -9,9 +9,13 @@ It is open. Found in 0.5.0 by the tester of the operator's tools.
 - **What happens.** Everybody whom a sheet has added since has lost their token. The repeated command fails with "repeat the command with --replace". With `--replace` it fails with "give --tokens the file that has their token", which it was given. `--skip-existing` fails too.
   What is left is one `add-researcher --replace` and one new secret for each person. If only the directory is restored, the command works.
 - **Cause.** `take_in` (`crates/admin/src/intake/mod.rs`) believes a token of the file only if the folder has its hash too (`is_repeated`), and gives `reason` only the folder's hashes. The name comes back from the keepers as taken, so the row is `Unexplained`.
-- **A sound fix.** Count the file's hash among `earlier`, if the directory has the name as taken, and neither a dismissal nor an end of that token.
-- **Probe.** `sheet_fails_after_both_restores.py`
+
+## The fix
+
+A token of the file counts as given if the name is taken, and neither the directory nor the folder has a token of it that works. A revocation still stands.
+
+**Cost.** None.
 
 ## Tests
 
-[`sheet_fails_after_both_restores`](../../checks/probes/logins/sheet_fails_after_both_restores.py) is expected to fail.
+- [`sheet_fails_after_both_restores`](../../checks/probes/logins/sheet_fails_after_both_restores.py)

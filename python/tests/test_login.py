@@ -117,7 +117,7 @@ def test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named(scene, 
     before = scene.researchers()
     assert "your address is that of gil" in scene.refusal_of(scene.account("gil", "gil@x.example", "proteomics"))
     (scene.mesh.folder / "addresses.json").unlink()  # As in an old backup of the folder.
-    assert "has or had the name" in scene.refusal_of(scene.account("hal", "hal@x.example", "proteomics"))
+    assert "your address is that of hal" in scene.refusal_of(scene.account("hal", "hal@x.example", "proteomics"))
     assert scene.researchers() == before
 
     scene.list_people("gil,gil@x.example", "--replace")
@@ -275,7 +275,7 @@ def test_a_revoked_person_cannot_log_in_again_even_after_a_restore(own_scene):
     def assert_shut_out():
         assert "goes has been revoked" in scene.refusal_of("goes")
         assert "guest@x.example has been revoked" in scene.refusal_of("guest")
-        assert re.search("has been revoked|has or had the name", scene.refusal_of("never"))
+        assert re.search("has been revoked|your address is that of never", scene.refusal_of("never"))
         assert "has been revoked" in scene.refusal_of(scene.account("guest", "renamed@x.example", "proteomics"))
         assert not scene.accepts(tokens["goes"]) and not scene.accepts(tokens["guest"])
 
@@ -296,8 +296,11 @@ def test_a_revoked_person_cannot_log_in_again_even_after_a_restore(own_scene):
     assert "belongs to another account" in scene.refusal_of(scene.account("heir", "late@x.example", "proteomics"))
     assert scene.accepts(scene.log_in("stays")) and scene.accepts(scene.log_in("late"))
     assert scene.researchers()["stays"]["groups"] == ["core"]
-    assert "  leaves\n" in scene.list_people("stays,stays@x.example\nlate,late@x.example", "--sync", "--yes")
+    said = scene.list_people("stays,stays@x.example\nlate,late@x.example", "--sync", "--yes", status=3)
+    assert "  leaves\n" in said and "the address of researcher-0000 is not known" in said and "address of leaves" not in said
     assert "leaves has been revoked" in scene.refusal_of("leaves")
 
     scene.mesh.run("admin", "add-researcher", "goes", "--replace", "--lift")
+    assert "not listed since" in scene.refusal_of("goes")
+    scene.list_people("goes,goes@x.example", "--replace")
     assert scene.accepts(scene.log_in("goes"))

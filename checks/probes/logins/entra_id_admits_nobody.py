@@ -6,10 +6,8 @@ import sys
 
 from checks.probes.kits.provider_kit import CONTROL, consortium
 
-SETTINGS = ""  # A setting that cures this belongs here.
-
 with consortium() as it:
-    it.start_registrar(more=SETTINGS)
+    it.start_registrar()
     it.list_people("member,member@institute.example,")
     name = it.log_in(
         sub="pairwise-1",

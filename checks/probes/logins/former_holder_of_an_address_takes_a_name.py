@@ -7,7 +7,7 @@ import sys
 
 from checks.probes.kits.provider_kit import CONTROL, consortium
 
-SETTINGS = ""  # A provider on loopback cannot bear Google's issuer, so a setting that cures this belongs here.
+SETTINGS = 'address_needs = "hd"'  # Google's issuer needs no setting, but a provider on loopback cannot bear that.
 
 with consortium() as it:
     it.start_registrar(more=SETTINGS)

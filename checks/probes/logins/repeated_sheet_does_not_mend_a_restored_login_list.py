@@ -17,7 +17,7 @@ from checks.probes.kits.login_kit import LoginMesh
 with founded(LoginMesh) as mesh:
     for name in ("bo", "di", "dii", "ed"):
         mesh.account(name, f"{name}@example.org", has_claim=name == "ed")
-    mesh.admin("revoke-researcher", "ada")
+    mesh.admin("revoke-researcher", "ada", "--email", "ada@example.org")
     need("di is listed", mesh.list_people(["di,dii@example.org,,"]).returncode == 0)
     mesh.back_up()
     last_day = datetime.datetime.now(datetime.UTC).date() + datetime.timedelta(2)

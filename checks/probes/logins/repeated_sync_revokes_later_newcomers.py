@@ -2,10 +2,11 @@
 else: no other deposit, new token or reinstated lab" (REM-6). "Whoever has logged in since the directory's backup ... logs in again" (login.md).
 
 After the backup, March's sheet is synced, which revokes di, and then April's, which adds cy. The directory is restored, and both commands are repeated
-word for word, in their order. cy must be able to log in, and di must not.
+as the log has them, in their order. cy must be able to log in, and di must not.
 
 With `control`, the sheets give tokens in a file, in place of logins."""
 import csv
+import json
 import sys
 
 from checks.harness.manual_mesh import founded
@@ -24,6 +25,7 @@ with founded(LoginMesh) as mesh:
         return within(12, lambda: mesh.search([1], 0, token)[0] in ("complete", "partial"))
 
     mesh.join("hill")
+    mesh.admin("revoke-researcher", "ada", "--email", "ada@example.org")
     for month, names in {"february": ["bo", "di"], "march": ["bo"], "april": ["bo", "cy"]}.items():
         (mesh.folder / f"{month}.csv").write_text("name,email\n" + "".join(f"{name},{name}@example.org\n" for name in names))
         for name in names:
@@ -34,7 +36,7 @@ with founded(LoginMesh) as mesh:
 
     mesh.restore_directory()
     mesh.until_healthy(*mesh.replicas)
-    sync("march")
-    sync("april")
+    for act in json.loads(mesh.admin("log", "add-researchers", "--json"))["acts"][-2:]:
+        mesh.say("admin", *act["command"])
     print("cy gets in:", newcomer := gets_in("cy"), "and di:", leaver := gets_in("di"))
     sys.exit(not newcomer or leaver)

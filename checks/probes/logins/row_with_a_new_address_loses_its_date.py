@@ -13,7 +13,7 @@ from checks.harness.verdict import need
 from checks.probes.kits.login_kit import LoginMesh
 
 with founded(LoginMesh) as mesh:
-    mesh.admin("revoke-researcher", "ada")
+    mesh.admin("revoke-researcher", "ada", "--email", "ada@example.org")
     mesh.account("bo", "bo@hill.example")
     need("bo logs in", mesh.list_people(["bo,bo@hill.example,,"], "--sync").returncode == 0 and mesh.log_in("bo"))
     mesh.account("bo", address := "bo@hill.example" if "control" in sys.argv else "bo@dale.example")

@@ -111,6 +111,7 @@ impl AdminFolder {
         revoked.merge(roster.revoked());
         (DirBuilder::new().recursive(true).mode(0o700).create(&intake.out))
             .with_context(|| format!("cannot make the folder {}", intake.out.display()))?;
+        remove_drafts(&intake.out).context("cannot remove the drafts of a killed run")?;
         let invite = |(terms, region): &(InvitationTerms, Option<String>)| {
             let generation = revoked.generation_for(&terms.node);
             let guest = Identity { generation, ..Identity::node(Role::Guest, &terms.node) };
@@ -235,6 +236,19 @@ fn file_of(lab: &str, out: &Path) -> PathBuf {
     out.join(format!("{lab}.invitation"))
 }
 
+/// A run that was killed leaves hidden drafts, which are secrets, in a folder that is meant to be sent.
+/// The caller holds the lock, so no other run is writing them.
+fn remove_drafts(out: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(out)? {
+        let name = entry?.file_name();
+        let draft = name.to_str().and_then(|it| it.strip_prefix('.')?.rsplit_once(".invitation."));
+        if let Some((lab, _)) = draft {
+            files::remove_unfinished_copies(&file_of(lab, out))?;
+        }
+    }
+    Ok(())
+}
+
 /// The serial number of the invitation in a file, and the certificate of its mesh's authority.
 fn guest_in(file: &Path) -> Option<(u64, String)> {
     let guest = Invitation::load(file).ok()?.guest;
@@ -253,4 +267,21 @@ fn side_by_side<T: Sync>(
         let writers = shares.map(|some| scope.spawn(|| some.iter().try_for_each(&write)));
         Vec::from_iter(writers).into_iter().try_for_each(|it| it.join().expect("none panics"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    #[test]
+    fn only_drafts_of_invitations_are_removed() {
+        let out = tempfile::tempdir().unwrap();
+        let kept = [".notes.abcdef", "a.b.invitation", ".a.invitation.swp"];
+        for name in kept.iter().chain(&[".a.b.invitation.x1Y2z3", ".gone.invitation.x1Y2z3"]) {
+            fs::write(out.path().join(name), "").unwrap();
+        }
+        super::remove_drafts(out.path()).unwrap();
+        assert!(kept.iter().all(|name| out.path().join(name).exists()));
+        assert_eq!(fs::read_dir(out.path()).unwrap().count(), kept.len());
+    }
 }

@@ -26,6 +26,7 @@ mod mesh_metrics;
 mod moved_replicas;
 mod overview;
 mod peer_count;
+mod people;
 mod placement;
 mod purpose;
 mod registrar;
@@ -35,6 +36,7 @@ mod revoking;
 mod row_faults;
 mod spreading;
 mod tree;
+mod unbinding;
 mod unconfirmed;
 
 pub use acts::{Act, ActLog};
@@ -49,11 +51,13 @@ pub use invitation_list::{InvitationLine, InvitationState};
 pub use join::{JoinOutcome, Joined, Move, join};
 pub use lab_intake::{LabIntake, LabOutcome, LabReport};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
+pub use people::moment;
 pub use placement::Placement;
 pub use purpose::{InvitationTerms, Purpose};
 pub use registrar::serve;
 pub use releases::{NodeRelease, Releases};
 pub use tree::Draining;
+pub use unbinding::Unbinding;
 pub use unconfirmed::Unconfirmed;
 
 /// A bearer token, of which only the hash is ever stored.

@@ -1,10 +1,13 @@
-//! The folder's records of who may log in, and of whose each name and address is.
+//! The folder's records of who may log in, and of whose each name and address is. [`People`] joins
+//! them with the directory's.
+//!
+//! [`People`]: crate::people::People
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use directory::Owner;
+use directory::{AddressHash, Enrolment, Owner};
 use serde::{Deserialize, Serialize};
 
 use crate::AdminFolder;
@@ -13,26 +16,56 @@ use crate::files::{files_in, is_present, read_text};
 const OWNERS: &str = "owners";
 
 /// By the researcher's name.
-pub(crate) type LoginList = BTreeMap<String, Listed>;
+pub(crate) type LoginList = BTreeMap<String, Entry>;
 
-/// Each address in lower case, with a name that a sheet has given it. None is ever dropped.
-type Addresses = BTreeSet<(String, String)>;
+/// Each address in lower case, with a name that has been given it. None is ever dropped.
+pub(crate) type Addresses = BTreeSet<(String, String)>;
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Listed {
-    /// In lower case. It matters only until the first login.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Entry {
+    pub enrolment: Enrolment,
+    /// In lower case. It is empty if only the directory's hash of it is left.
     pub address: String,
-    /// For a directory that has forgotten the researcher.
-    pub groups: BTreeSet<String>,
-    /// No token lasts beyond this time, in seconds since 1970.
-    pub until: Option<u64>,
+    /// The row's, for a directory that has forgotten the researcher. A restored folder may lack them.
+    pub groups: Option<BTreeSet<String>>,
+}
+
+/// 0.5.0 reads and writes the first three fields alone, and takes everybody in the file as listed.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    address: String,
+    groups: Option<BTreeSet<String>>,
+    until: Option<u64>,
+    enrolment: Option<Enrolment>,
+}
+
+impl Stored {
+    fn of(Entry { enrolment, address, groups }: Entry) -> Stored {
+        let (address, until) =
+            if enrolment.is_listed { (address, enrolment.until) } else { (String::new(), Some(0)) };
+        Stored { address, groups, until, enrolment: Some(enrolment) }
+    }
+
+    fn into_entry(self, name: &str) -> Entry {
+        let Stored { address, groups, until, enrolment } = self;
+        let enrolment = enrolment.unwrap_or_else(|| Enrolment {
+            name: name.to_owned(),
+            edition: 1,
+            address: Some(AddressHash::of(&address)),
+            is_listed: !address.is_empty(),
+            until,
+            ..Enrolment::default()
+        });
+        Entry { enrolment, address, groups }
+    }
 }
 
 /// For the administrator to read. The file's name has all that is used.
 #[derive(Serialize)]
-struct Account<'a> {
-    issuer: &'a str,
-    subject: &'a str,
+pub(crate) struct Account<'a> {
+    pub issuer: &'a str,
+    pub subject: &'a str,
+    pub address: Option<&'a str>,
 }
 
 impl AdminFolder {
@@ -41,26 +74,21 @@ impl AdminFolder {
         if !is_present(&path)? {
             return Ok(LoginList::new());
         }
-        serde_json::from_str(&read_text(&path)?).with_context(|| {
-            format!(
-                "{} is damaged; delete it, and repeat `admin add-researchers --login --replace`",
-                path.display()
-            )
-        })
+        let stored: BTreeMap<String, Stored> = serde_json::from_str(&read_text(&path)?)
+            .with_context(|| {
+                format!(
+                    "{} is damaged; delete it, and repeat `admin add-researchers --login --replace`",
+                    path.display()
+                )
+            })?;
+        Ok(stored.into_iter().map(|(name, it)| (name.clone(), it.into_entry(&name))).collect())
     }
 
     /// The caller holds the folder's lock.
     pub(crate) fn save_login_list(&self, list: &LoginList) -> anyhow::Result<()> {
-        self.write(&self.login_list_file(), &serde_json::to_string_pretty(list)?, 0o600)
-    }
-
-    pub(crate) fn unlist(&self, names: &[String]) -> anyhow::Result<()> {
-        if !is_present(&self.login_list_file())? {
-            return Ok(());
-        }
-        let (_alone, mut list) = (self.lock()?, self.login_list()?);
-        list.retain(|name, _| !names.contains(name));
-        self.save_login_list(&list)
+        let stored = list.iter().map(|(name, it)| (name, Stored::of(it.clone())));
+        let text = serde_json::to_string_pretty(&BTreeMap::from_iter(stored))?;
+        self.write(&self.login_list_file(), &text, 0o600)
     }
 
     pub(crate) fn addresses(&self) -> anyhow::Result<Addresses> {
@@ -88,15 +116,10 @@ impl AdminFolder {
         Ok(names.filter_map(|name| name.parse().ok()).collect())
     }
 
-    pub(crate) fn note_owner(
-        &self,
-        name: &str,
-        issuer: &str,
-        subject: &str,
-    ) -> anyhow::Result<Owner> {
-        let owner = Owner { account: Owner::account_of(issuer, subject), name: name.to_owned() };
-        self.write_toml(&self.record(OWNERS, &owner), &Account { issuer, subject })?;
-        Ok(owner)
+    /// The directory gives back no `account`, but only its hash.
+    pub(crate) fn note_owner(&self, owner: &Owner, account: Option<Account>) -> anyhow::Result<()> {
+        let text = account.map(|it| toml::to_string_pretty(&it)).transpose()?;
+        self.write(&self.record(OWNERS, owner), &text.unwrap_or_default(), 0o600)
     }
 
     fn addresses_file(&self) -> PathBuf {

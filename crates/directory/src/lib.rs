@@ -6,6 +6,7 @@
 mod change_feed;
 pub mod check_in;
 mod client;
+mod enrolment;
 mod era;
 mod era_ends;
 mod error;
@@ -50,6 +51,7 @@ pub use client::DirectoryClient;
 pub use client::absentees::{Absence, Absentees};
 pub use client::first_read::MarkedLedger;
 pub use client::spreading::Unheard;
+pub use enrolment::{AddressHash, Enrolment};
 pub use era::{Cursor, Era, Stamp, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;
 pub use error::DirectoryError;

@@ -1,6 +1,5 @@
 //! Letting tokens last longer, with the same secrets.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -8,6 +7,7 @@ use net::Level;
 
 use super::rows::{self, Row};
 use crate::AdminFolder;
+use crate::people::Register;
 
 /// Each list has names.
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub struct Extension {
     pub undated: Vec<String>,
     /// They are in the sheet, and get their tokens by logging in.
     pub logging_in: Vec<String>,
+    /// They are listed for logins, and their tokens end with their rows' dates, which come sooner.
+    pub held_to_date: Vec<String>,
     pub unread_columns: Vec<String>,
 }
 
@@ -38,9 +40,8 @@ impl AdminFolder {
     ) -> anyhow::Result<Extension> {
         let (mut rows, unread_columns) = rows::read(sheet, &[])?;
         // Their tokens are meant to be brief, so that the provider has its say again.
-        let (list, owners) = (self.login_list()?, self.owners()?);
-        let owned = BTreeSet::from_iter(owners.iter().map(|it| &it.name));
-        let logs_in = |row: &mut Row| list.contains_key(&row.name) || owned.contains(&row.name);
+        let people = self.register(self.directory().await?).await?.people;
+        let logs_in = |row: &mut Row| people.logs_in(&row.name);
         let logging_in = Vec::from_iter(rows.extract_if(.., logs_in).map(|row| row.name));
         let wanted = Vec::from_iter(rows.into_iter().map(|row| (row.name, row.expires.or(end))));
         ensure!(
@@ -62,9 +63,15 @@ impl AdminFolder {
             "a token can be extended only from level {} on; see `spectramesh admin raise-level --help`",
             Level::THIRD
         );
-        let (present, all) = (directory.researchers().await?, directory.absentees().await?);
+        let present = directory.researchers().await?;
+        let Register { records: all, people, .. } = self.register(directory.clone()).await?;
         let (mut report, mut ends) = (Extension::default(), Vec::new());
-        for (name, end) in wanted {
+        for (name, mut end) in wanted {
+            let until = people.listing(&name).and_then(|it| it.until);
+            if until.is_some() && until < end {
+                end = until;
+                report.held_to_date.push(name.clone());
+            }
             let held = present.binary_search_by(|one| one.name.cmp(&name)).map(|at| &present[at]);
             let list = match (held.map(|held| held.expires), end) {
                 (Err(_), _) => &mut report.tokenless,

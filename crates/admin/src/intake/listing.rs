@@ -1,110 +1,195 @@
 //! Listing the people of a sheet as those who may log in, all of them or none.
 //!
-//! A newcomer is added at once, with a token that nobody has. So they take their name and their groups,
-//! and can be revoked, before their first login.
+//! Each run works out what the directory should hold for every row, and sends what it lacks. So the
+//! command ends in the same state however often it is given, and whichever backup was restored.
 
-use std::collections::{BTreeMap, HashMap};
-use std::time::SystemTime;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use directory::{Absence, Admission, Entrant, NewResearcher};
+use directory::AddressHash;
 
 use super::rows::{self, Row};
 use super::{Intake, IntakeReport, TakenNames};
-use crate::files::is_present;
+use crate::AdminFolder;
 use crate::login::SETTINGS_FILE;
-use crate::login_records::Listed;
+use crate::people::{Register, moment};
 use crate::row_faults::Faults;
-use crate::{AdminFolder, Token};
+
+enum Verdict {
+    New,
+    Repeated,
+    Skipped,
+    Faulty,
+}
 
 impl AdminFolder {
-    /// A repetition gives those who are listed the dates of their rows.
+    /// A repetition gives those who are listed the dates and the groups of their rows.
     pub async fn list_for_login(&self, intake: &Intake) -> anyhow::Result<IntakeReport> {
         let settings = self.path.join(SETTINGS_FILE);
-        ensure!(is_present(&settings)?, "name a provider in {} first", settings.display());
+        ensure!(self.offers_logins()?, "name a provider in {} first", settings.display());
         let (rows, unread_columns) = rows::read(&intake.sheet, &intake.groups)?;
         let _alone = self.lock()?;
-        let (directory, given) = (self.directory().await?, self.given_tokens()?);
-        let read = directory.cursor().await?;
-        let (records, present) = (directory.absentees().await?, directory.researchers().await?);
-        let present = BTreeMap::from_iter(present.iter().map(|one| (&one.name, one)));
-        let (mut list, spellings) = (self.login_list()?, given.spellings()?);
-        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+        let mut register = self.register(self.directory().await?).await?;
+        let spellings = register.given.spellings()?;
 
         let mut report = IntakeReport { unread_columns, ..IntakeReport::default() };
-        let (mut entrants, mut faults) = (Vec::new(), Faults::default());
+        let (mut taken, mut faults) = (Vec::new(), Faults::default());
         for row in &rows {
             let Row { name, line, .. } = row;
-            let address = row.email.to_ascii_lowercase();
-            let is_known = records.is_taken(name) || given.has(name)?;
-            if !is_known && let Some(spelling) = spellings.get(&name.to_ascii_lowercase()) {
+            if !register.is_known(name)?
+                && let Some(spelling) = spellings.get(&name.to_ascii_lowercase())
+            {
                 faults.note(*line, directory::misspelt(name, spelling));
             }
-            let is_absent = is_known && !records.has_live_token(name);
-            let absence = is_absent.then_some(records.reason(name, &given.hashes_of(name)?));
-            // With another address, the row may be of another person.
-            let is_repeated = list.get(name).is_some_and(|it| it.address == address);
-            match intake.taken_names {
-                _ if address.is_empty() => faults.note(*line, "the column email is empty"),
-                _ if is_repeated && absence != Some(Absence::Revoked) => {
-                    report.repeated.push(name.clone());
-                }
-                TakenNames::Skip if is_known => {
-                    report.skipped.push(name.clone());
+            let verdict = judge(row, intake.taken_names, &register, &mut faults)?;
+            let is_new = matches!(verdict, Verdict::New);
+            report.check_for_second_name(row, is_new, &register, &mut faults)?;
+            match verdict {
+                Verdict::New => report.added.push(name.clone()),
+                Verdict::Repeated => report.repeated.push(name.clone()),
+                Verdict::Skipped => {
+                    report.skip(name, &register)?;
                     continue;
                 }
-                TakenNames::Refuse if is_known => faults.note_taken(row),
-                // An old sheet must not let somebody back in.
-                _ if absence == Some(Absence::Revoked) || is_absent && !records.is_taken(name) => {
-                    let advice = format!("use `admin add-researcher {name} --replace` first");
-                    faults.note(
-                        *line,
-                        format_args!("{name} may be revoked; delete the row, or {advice}"),
-                    );
-                }
-                _ if row.has_expired() => faults.note(*line, "the date is in the past"),
-                _ => report.added.push(name.clone()),
+                Verdict::Faulty => continue,
             }
-            let mut groups = row.groups.clone();
-            groups.retain(|group| !records.was_removed_from(name, group));
-            if present
-                .get(name)
-                .is_some_and(|held| !groups.iter().all(|it| held.groups.contains(it)))
-            {
-                report.differing.push(name.clone());
-            }
-            let until = row.expires.or(intake.expires);
-            list.insert(name.clone(), Listed { address, groups: groups.clone(), until });
-            if records.last_token(name).is_none() {
-                let token_hash = Token::generate().hash;
-                let researcher = NewResearcher { name: name.clone(), token_hash };
-                let admission =
-                    Admission { researcher, is_same_person: is_known, expires: Some(now) };
-                entrants.push(Entrant { admission, groups });
-            }
+            taken.push((row, is_new));
         }
-        let mut holders = HashMap::<_, Vec<_>>::new();
-        list.iter().for_each(|(name, entry)| holders.entry(&entry.address).or_default().push(name));
-        for row in rows.iter().filter(|row| !row.email.is_empty()) {
-            let all = list.get(&row.name).map_or(&[][..], |entry| &holders[&entry.address]);
-            if let Some(other) = all.iter().find(|name| ***name != row.name) {
+        taken.iter().try_for_each(|(row, _)| enrol(row, intake.expires, &mut register))?;
+        for (row, _) in &taken {
+            let address = AddressHash::of(&row.email);
+            if let Some(other) = register.people.listed_with(&address).find(|it| **it != row.name) {
                 faults.note(row.line, format_args!("{other} has the same address"));
             }
         }
         faults.into_result("nobody was listed")?;
-        directory::check_entrants(&entrants)?;
-        self.note_addresses(rows::addresses_of(&rows))?;
 
-        // The list comes last, so that it never has a name which the directory has refused.
-        let admitted = Vec::from_iter(entrants.iter().map(|it| it.admission.researcher.clone()));
-        if !admitted.is_empty() {
-            directory.admit_researchers(read, entrants).await.context(UNFINISHED)?;
-            self.note_intake(&admitted).context(UNFINISHED)?;
-        }
-        self.save_login_list(&list).context(UNFINISHED)?;
+        // The list comes after these, so that it never has a name which the directory has refused,
+        // and nobody logs in without their groups.
+        let names = || taken.iter().map(|(row, _)| &row.name);
+        let absent = names().filter(|name| register.records.last_token(name).is_none());
+        register.hold_places(&Vec::from_iter(absent)).await.context(UNFINISHED)?;
+        join_groups(&taken, &register, &mut report).await.context(UNFINISHED)?;
+        register.note_addresses(rows::addresses_of(&rows))?;
+        register.save().await.context(UNFINISHED)?;
+
+        // Read again, since somebody may have logged in by their earlier date meanwhile.
+        let register = self.register(register.directory).await.context(UNFINISHED)?;
+        let late = Vec::from_iter(names().filter(|name| outlasts_its_date(name, &register)));
+        register.hold_places(&late).await.context(UNFINISHED)?;
+        report.ended = late.into_iter().cloned().collect();
         Ok(report)
     }
 }
 
-const UNFINISHED: &str = "nobody was listed. Repeat the command, and add --replace if it then says \
-                          that the newcomers' names are taken";
+fn judge(
+    row: &Row,
+    taken_names: TakenNames,
+    register: &Register,
+    faults: &mut Faults,
+) -> anyhow::Result<Verdict> {
+    let (Row { name, line, email, .. }, Register { people, records, .. }) = (row, register);
+    let (is_known, is_revoked) = (register.is_known(name)?, register.is_revoked(name)?);
+    // With another address, the row may be of another person. But a name that has an owner cannot go
+    // to them, so its date and groups are safe to take.
+    let is_repeated = people.listing(name).is_some_and(|it| {
+        it.address == Some(AddressHash::of(email))
+            || taken_names != TakenNames::Refuse && people.is_owned(name)
+    });
+    match taken_names {
+        _ if email.is_empty() => faults.note(*line, "the column email is empty"),
+        _ if is_repeated && !is_revoked => return Ok(Verdict::Repeated),
+        TakenNames::Skip if is_known => return Ok(Verdict::Skipped),
+        TakenNames::Refuse if is_known => faults.note_taken(row),
+        // An old sheet must not let somebody back in.
+        _ if is_revoked || is_known && !records.is_taken(name) => {
+            let advice = format!("use `admin add-researcher {name} --replace` first");
+            faults.note(*line, format_args!("{name} may be revoked; delete the row, or {advice}"));
+        }
+        _ if row.has_expired() && !people.logs_in(name) => {
+            faults.note(*line, "the date is in the past");
+        }
+        _ => return Ok(Verdict::New),
+    }
+    Ok(Verdict::Faulty)
+}
+
+/// `expires` is for a row without a date.
+fn enrol(row: &Row, expires: Option<u64>, register: &mut Register) -> anyhow::Result<()> {
+    // A row takes no group away, also from somebody whom the directory has forgotten.
+    let mut groups = row.groups.clone();
+    if register.people.logs_in(&row.name) && register.records.groups_of(&row.name).is_none() {
+        groups.extend(register.groups_of(&row.name)?.into_iter().flatten());
+    }
+    let until = row.expires.or(expires);
+    let held = register.people.listing(&row.name).and_then(|it| it.until);
+    // Each run with `--expires` moves the date on. That is no new edition, which every gateway would
+    // keep for good. A restored folder then has an earlier date, until the next run.
+    let moves_on = row.expires.is_none() && held.zip(until).is_some_and(|(old, new)| old < new);
+    let entry = register.people.amend(&row.name, |it| {
+        (it.address, it.is_listed) = (Some(AddressHash::of(&row.email)), true);
+        it.until = if moves_on { held } else { until };
+    });
+    entry.enrolment.until = until;
+    (entry.address, entry.groups) = (row.email.to_ascii_lowercase(), Some(groups));
+    Ok(())
+}
+
+/// A row that is only repeated undoes no removal from a group. Each row says whether it is new.
+async fn join_groups(
+    rows: &[(&Row, bool)],
+    register: &Register<'_>,
+    report: &mut IntakeReport,
+) -> anyhow::Result<()> {
+    let (mut joining, mut returning) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (Row { name, groups, .. }, is_new) in rows {
+        let held = register.groups_of(name)?.unwrap_or_default();
+        for group in groups.iter().filter(|it| !held.contains(*it)) {
+            match register.records.was_removed_from(name, group) {
+                false => joining.entry(group).or_default().push(name.clone()),
+                true if *is_new => returning.push((group, name)),
+                true => report.differing.push(name.clone()),
+            }
+        }
+    }
+    report.differing.dedup();
+    for (group, names) in joining {
+        register.directory.join_group_after(register.read, group, &names).await?;
+    }
+    let mut refused = BTreeSet::new();
+    for (group, name) in returning {
+        match register.directory.set_group(group, std::slice::from_ref(name), true).await {
+            Err(error) if error.is_for_returned_removal() => refused.extend([error.to_string()]),
+            outcome => outcome?,
+        }
+    }
+    report.unreached.extend(refused);
+    Ok(())
+}
+
+/// A token by hand works until its holder first logs in, or a run finds their date past.
+fn outlasts_its_date(name: &str, Register { people, records, .. }: &Register) -> bool {
+    let Some(until) = people.listing(name).and_then(|it| it.until) else { return false };
+    let now = moment() / 1000;
+    (people.is_owned(name) || until <= now)
+        && records.has_live_token(name)
+        && records.expiry_of(name).is_none_or(|end| end > until.max(now))
+}
+
+impl IntakeReport {
+    fn skip(&mut self, name: &str, register: &Register) -> anyhow::Result<()> {
+        self.skipped.push(name.to_owned());
+        // Before level 18, only the folder knows who is listed, and it may have been restored.
+        let may_be_listed = !register.given.has(name)? && !register.is_revoked(name)?;
+        if register.may_log_in(name)? || may_be_listed {
+            self.unreached.push(format!(
+                "the row of {name} was not taken, since that name is not listed with its address. \
+                 If it is the same person, add --replace"
+            ));
+        }
+        Ok(())
+    }
+}
+
+const UNFINISHED: &str = "the sheet was not taken in full. Repeat the command, and add --replace if \
+                          it then says that the newcomers' names are taken";

@@ -17,6 +17,7 @@ use directory::{Absence, Absentees, Admission, DirectoryError, Entrant, NewResea
 pub use self::extending::Extension;
 use self::rows::Row;
 use self::token_file::TokenFile;
+use crate::people::Register;
 use crate::row_faults::Faults;
 use crate::{AdminFolder, Token};
 
@@ -49,7 +50,39 @@ pub struct IntakeReport {
     /// Of those who were repeated: they are listed, and their token in the file was revoked without
     /// being replaced. A repeated `add-researcher --replace` does that after a restore.
     pub dead: Vec<String>,
+    /// Their tokens would have outlasted their rows' dates, so they must log in again.
+    pub ended: Vec<String>,
+    /// A sentence for each person whom their row has not reached.
+    pub unreached: Vec<String>,
     pub unread_columns: Vec<String>,
+}
+
+impl IntakeReport {
+    /// A second name would escape the first one's groups, date and revocation. A new one is refused,
+    /// and one that exists is named.
+    fn check_for_second_name(
+        &mut self,
+        row: &Row,
+        is_new: bool,
+        register: &Register,
+        faults: &mut Faults,
+    ) -> anyhow::Result<()> {
+        let Row { name, email, line, .. } = row;
+        let Some(other) = register.people.second_name(name, email) else { return Ok(()) };
+        if is_new {
+            faults.note(*line, second_name_advice(name, &other));
+        } else if !register.is_revoked(&other)? {
+            self.unreached.push(second_name_advice(name, &other));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn second_name_advice(name: &str, other: &str) -> String {
+    format!(
+        "the address of {name} has logged in as {other}. Use that name for them, or end it with \
+         `admin revoke-researcher {other}` and `admin unbind-account {other}`"
+    )
 }
 
 impl AdminFolder {
@@ -80,10 +113,18 @@ impl AdminFolder {
         let (rows, _) = rows::read(sheet, &[])?;
         // Other capitals are a fault of the row, and no sign that somebody has left.
         let listed = BTreeSet::from_iter(rows.iter().map(|row| row.name.to_ascii_lowercase()));
-        // A restored directory may lack the latest tokens of people who could still log in.
-        let may_log_in = self.login_list()?.into_iter().map(|(name, it)| (name, it.groups));
-        let mut all = BTreeMap::from_iter(may_log_in);
-        let present = self.directory().await?.researchers().await?;
+        let (directory, mut all) = (self.directory().await?, BTreeMap::new());
+        // A restored directory may lack people who could still log in, or their latest tokens.
+        if self.offers_logins()? {
+            let register = self.register(directory.clone()).await?;
+            for name in register.people.who_log_in() {
+                // One who is revoked and listed is left from a command that was cut short.
+                if register.people.listing(name).is_some() || register.may_log_in(name)? {
+                    all.insert(name.clone(), register.groups_of(name)?.unwrap_or_default());
+                }
+            }
+        }
+        let present = directory.researchers().await?;
         all.extend(present.into_iter().map(|one| (one.name, BTreeSet::from_iter(one.groups))));
         for group in kept_groups {
             ensure!(
@@ -119,17 +160,34 @@ impl AdminFolder {
             true => directory.absentees().await?,
             false => Absentees::default(),
         };
+        let mut register = match self.offers_logins()? {
+            true => Some(self.register(directory.clone()).await?),
+            false => None,
+        };
 
         let mut report = IntakeReport { unread_columns, ..IntakeReport::default() };
+        let mut folder_lacks_tokens = false;
         let (mut entrants, mut replaced, mut faults) = (Vec::new(), Vec::new(), Faults::default());
         for row in &rows {
             let Row { name, groups, .. } = row;
-            let (earlier, held) = (given.hashes_of(name)?, present.get(name));
+            let (mut earlier, held) = (given.hashes_of(name)?, present.get(name));
             let saved = tokens.hash_of(name);
+            // The name is taken, and neither has a token of it: both have been restored.
+            if let Some(hash) = saved.filter(|hash| !earlier.contains(hash))
+                && held.is_none()
+                && absentees.is_taken(name)
+                && earlier.iter().all(|it| absentees.has_ended(it))
+            {
+                earlier.push(hash);
+                folder_lacks_tokens = true;
+            }
             let is_known = held.is_some() || given.has(name)? || absentees.is_taken(name);
             // Under other capitals, somebody who is revoked or blocked would pass for a newcomer.
             if !is_known && let Some(spelling) = spellings.get(&name.to_ascii_lowercase()) {
                 faults.note(row.line, directory::misspelt(name, spelling));
+            }
+            if let Some(register) = &register {
+                report.check_for_second_name(row, !is_known, register, &mut faults)?;
             }
             let absence = (is_known && held.is_none()).then(|| absentees.reason(name, &earlier));
             let is_repeated = saved.is_some_and(|hash| earlier.contains(&hash));
@@ -186,7 +244,13 @@ impl AdminFolder {
         }
         faults.into_result("nobody was added")?;
         directory::check_entrants(&entrants)?;
-        self.note_addresses(rows::addresses_of(&rows))?;
+        match &mut register {
+            Some(register) => {
+                register.note_addresses(rows::addresses_of(&rows))?;
+                register.save().await?;
+            }
+            None => self.note_addresses(rows::addresses_of(&rows))?,
+        }
 
         tokens.save()?;
         let admitted = Vec::from_iter(entrants.iter().map(|it| it.admission.researcher.clone()));
@@ -199,7 +263,7 @@ impl AdminFolder {
             Err(error) => return Err(error).context(UNFINISHED),
         }
         directory.revoke_replaced_tokens(replaced).await.context(UNFINISHED)?;
-        if !report.added.is_empty() {
+        if !report.added.is_empty() || folder_lacks_tokens {
             self.note_intake(&admitted).context(UNFINISHED)?;
         }
 

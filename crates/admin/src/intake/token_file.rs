@@ -82,6 +82,8 @@ impl TokenFile {
     }
 
     fn write(&self, text: &str) -> anyhow::Result<()> {
-        Ok(net::replace_file_for(Access::Secret, &self.path, text)?)
+        net::replace_file_for(Access::Secret, &self.path, text)?;
+        // A run that was killed may have left a hidden copy of the earlier tokens.
+        Ok(files::remove_unfinished_copies(&self.path)?)
     }
 }

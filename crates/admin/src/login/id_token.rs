@@ -11,6 +11,7 @@ use super::settings::{self, AdmittingClaim, ProviderSettings};
 
 /// By how many seconds the provider's clock may differ from this machine's.
 const LEEWAY: u64 = 60;
+const GOOGLE: &str = "https://accounts.google.com";
 const CLOCKS: &str = "check the clocks of the provider and of the registrar";
 
 /// Keys of a kind that is unknown here are passed over, as RFC 7517 asks.
@@ -28,13 +29,28 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    /// In lower case. Anybody can claim an email address, so that counts only if it is verified.
-    pub fn address(&self, claim: &str) -> Option<String> {
-        // Some providers write the boolean as text.
-        let is_verified =
-            self.others.get("email_verified").is_some_and(|it| *it == true || it == "true");
-        let address = self.others.get(claim)?.as_str().filter(|it| !it.is_empty())?;
-        (is_verified || claim != settings::email()).then(|| address.to_ascii_lowercase())
+    /// In lower case, if the provider vouches that the account has it now.
+    pub fn address(&self, settings: &ProviderSettings) -> Option<String> {
+        let text = |claim: &str| self.others.get(claim)?.as_str().filter(|it| !it.is_empty());
+        let address = text(&settings.address_claim)?.to_ascii_lowercase();
+        // Anybody can claim an email address. Entra ID has a claim of its own for those that it has
+        // verified, and some providers write the boolean as text.
+        let verdict = self.others.get("email_verified").or(self.others.get("xms_edov"));
+        let is_verified = settings.address_claim != settings::email()
+            || verdict.is_some_and(|it| *it == true || it == "true");
+        // Google calls another provider's address verified, whoever has the mailbox by now.
+        let is_kept_by_others = settings.issuer == GOOGLE
+            && settings.address_claim == settings::email()
+            && !["@gmail.com", "@googlemail.com"].iter().any(|it| address.ends_with(it));
+        let mut needed = settings.address_needs.as_deref().into_iter();
+        let has_all =
+            needed.all(|it| text(it).is_some()) && (!is_kept_by_others || text("hd").is_some());
+        (is_verified && has_all).then_some(address)
+    }
+
+    /// Whether the provider says only where the claim can be fetched, as Entra ID does for many groups.
+    pub fn leaves_out(&self, rule: &AdmittingClaim) -> bool {
+        self.others.get("_claim_names").is_some_and(|it| it.get(&rule.claim).is_some())
     }
 
     pub fn meet(&self, rule: &AdmittingClaim) -> bool {
@@ -102,4 +118,30 @@ pub(super) fn check(
     ensure!(issued <= latest as f64, "it is not valid yet; {CLOCKS}");
     ensure!((1..=255).contains(&claims.sub.len()), "its subject is empty or too long");
     Ok(claims)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::login::settings::LoginSettings;
+    use crate::login::settings::tests::SETTINGS;
+
+    #[test]
+    fn an_address_counts_only_if_the_provider_vouches_for_its_present_holder() {
+        let counts = |issuer: &str, mut claims: Value| {
+            let settings = LoginSettings::parse(&SETTINGS.replace("https://id.example", issuer));
+            claims["sub"] = json!("1");
+            Claims::deserialize(claims).unwrap().address(&settings.unwrap().provider).is_some()
+        };
+        let private = json!({"email": "core@hill.example", "email_verified": true});
+        assert!(counts("https://id.example", private.clone()) && !counts(GOOGLE, private));
+        assert!(counts(GOOGLE, json!({"email": "Ada@Gmail.com", "email_verified": true})));
+        assert!(counts(GOOGLE, json!({"email": "a@x", "email_verified": true, "hd": "x"})));
+        assert!(!counts(GOOGLE, json!({"email": "a@x", "email_verified": false, "hd": "x"})));
+
+        let entra = "https://login.microsoftonline.com/1/v2.0";
+        assert!(counts(entra, json!({"email": "a@x", "xms_edov": true})));
+        assert!(!counts(entra, json!({"email": "a@x", "xms_edov": false})));
+        assert!(!counts(entra, json!({"email": "a@x"})));
+    }
 }

@@ -7,6 +7,8 @@
 mod attempts;
 mod granting;
 mod id_token;
+#[cfg(test)]
+mod model_tests;
 mod provider;
 mod settings;
 mod signatures;
@@ -163,7 +165,9 @@ impl LoginService {
                     }
                 },
                 Stage::Answered(tokens) => {
-                    Stage::Identified(provider.identify(at, tokens, &self.settings).await?)
+                    let is_listed = |person: &_| self.folder.is_listed(person);
+                    let person = provider.identify(at, tokens, &self.settings, is_listed).await?;
+                    Stage::Identified(person)
                 }
                 Stage::Identified(person) => {
                     return self.grant(person).await.map(Progress::Granted);
@@ -193,7 +197,7 @@ impl LoginService {
                 )
             })
         })?;
-        tracing::info!(name, subject = person.subject, "granted a token");
+        tracing::info!(name, subject = person.subject, address = person.address, "granted a token");
         ActLog::in_folder(&self.folder.path).note_by_registrar(["login", &name], Vec::new());
         Ok(Grant {
             name,

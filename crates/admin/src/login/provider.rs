@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use api::Problem;
 use axum::http::StatusCode;
+use directory::Owner;
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -32,9 +33,10 @@ pub(super) struct Endpoints {
 pub(super) struct DeviceCode {
     pub device_code: String,
     pub user_code: String,
-    /// Google has the name of an early draft.
-    #[serde(alias = "verification_url")]
+    #[serde(default)]
     pub verification_uri: String,
+    /// The name of an early draft. Google has only this, and AD FS has both.
+    verification_url: Option<String>,
     pub verification_uri_complete: Option<String>,
     pub expires_in: u32,
     pub interval: Option<u32>,
@@ -59,6 +61,20 @@ pub(super) struct Person {
     /// In lower case.
     pub address: Option<String>,
     pub has_admitting_claim: bool,
+    /// The provider has left that claim out, so they may have it after all.
+    pub is_claim_left_out: bool,
+}
+
+impl Person {
+    pub fn account(&self) -> [u8; 32] {
+        Owner::account_of(&self.issuer, &self.subject)
+    }
+
+    /// Keycloak makes such a subject from the user name, if it does not import its users. Whoever gets
+    /// a leaver's user name then has their subject too.
+    pub fn may_share_subject(&self) -> bool {
+        self.subject.strip_prefix("f:").is_some_and(|rest| rest.contains(':'))
+    }
 }
 
 /// An error of OAuth.
@@ -88,7 +104,11 @@ impl Provider<'_> {
         let others = self.0.scopes.iter().map(String::as_str).filter(|it| *it != "openid");
         let scope = Vec::from_iter(["openid"].into_iter().chain(others)).join(" ");
         let request = self.form(url, at, &[("scope", &scope)])?;
-        let code: DeviceCode = self.fetch(request, "device code").await?;
+        let mut code: DeviceCode = self.fetch(request, "device code").await?;
+        if code.verification_uri.is_empty() {
+            let page = code.verification_url.take();
+            code.verification_uri = page.ok_or_else(|| faulty("names no page for its code"))?;
+        }
         for page in code.verification_uri_complete.iter().chain([&code.verification_uri]) {
             self.check(page)?;
         }
@@ -102,18 +122,23 @@ impl Provider<'_> {
             Err(objection) => match objection.error.as_str() {
                 "authorization_pending" => Ok(Answer::Pending),
                 "slow_down" => Ok(Answer::SlowDown),
-                "access_denied" => Err(Problem::forbidden("the login was denied at the provider")),
+                // The second is Entra ID's word.
+                "access_denied" | "authorization_declined" => {
+                    Err(Problem::forbidden("the login was denied at the provider"))
+                }
                 "expired_token" => Err(code_has_expired()),
                 _ => Err(objection.into_problem("tokens")),
             },
         }
     }
 
+    /// `is_listed` says whether somebody gets in without the admitting claim.
     pub async fn identify(
         &self,
         at: &Endpoints,
         tokens: &Tokens,
         settings: &LoginSettings,
+        is_listed: impl FnOnce(&Person) -> bool,
     ) -> Result<Person, Problem> {
         let id_token = tokens.id_token.as_ref().ok_or_else(|| faulty("gave no ID token"))?;
         let keys = self.fetch(self.request(Method::GET, &at.jwks_uri)?, "keys").await?;
@@ -122,20 +147,21 @@ impl Provider<'_> {
         let admits = |claims: &Claims| settings.admit.as_ref().is_some_and(|it| claims.meet(it));
         let mut person = Person {
             issuer: self.0.issuer.clone(),
-            address: claims.address(&self.0.address_claim),
+            address: claims.address(self.0),
             has_admitting_claim: admits(&claims),
+            is_claim_left_out: settings.admit.as_ref().is_some_and(|it| claims.leaves_out(it)),
             subject: claims.sub,
         };
         // Where it gives an access token, a provider need put no claim of a scope into the ID token.
-        let lacks_a_claim =
-            person.address.is_none() || settings.admit.is_some() && !person.has_admitting_claim;
+        let lacks_a_claim = person.address.is_none()
+            || settings.admit.is_some() && !person.has_admitting_claim && !is_listed(&person);
         if let Some(url) = at.userinfo_endpoint.as_ref().filter(|_| lacks_a_claim) {
             let request = self.request(Method::GET, url)?.bearer_auth(&tokens.access_token);
             let more: Claims = self.fetch(request, "UserInfo").await?;
             if more.sub != person.subject {
                 return Err(faulty("gave the UserInfo of another subject than the ID token's"));
             }
-            person.address = person.address.or(more.address(&self.0.address_claim));
+            person.address = person.address.or(more.address(self.0));
             person.has_admitting_claim |= admits(&more);
         }
         Ok(person)

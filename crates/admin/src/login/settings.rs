@@ -10,6 +10,7 @@ use serde::Deserialize;
 use url::Url;
 
 use super::signatures::ALGORITHMS;
+use crate::AdminFolder;
 use crate::files::{is_present, read_text};
 
 pub(crate) const FILE: &str = "login.toml";
@@ -43,6 +44,8 @@ pub(super) struct ProviderSettings {
     /// The claim that is held against the addresses in the administrator's list.
     #[serde(default = "email")]
     pub address_claim: String,
+    /// A further claim, without which an address does not count.
+    pub address_needs: Option<String>,
     /// An authority to trust beside the system's.
     pub ca: Option<PathBuf>,
 }
@@ -73,6 +76,17 @@ fn usual_scopes() -> Vec<String> {
 
 pub(super) fn email() -> String {
     "email".to_owned()
+}
+
+impl AdminFolder {
+    pub(crate) fn offers_logins(&self) -> anyhow::Result<bool> {
+        is_present(&self.path.join(FILE))
+    }
+
+    /// Those that people join whom a claim admits. Nothing if no claim admits anybody.
+    pub(crate) fn groups_of_guests(&self) -> anyhow::Result<Option<BTreeSet<String>>> {
+        Ok(LoginSettings::read(&self.path)?.and_then(|it| it.admit).map(|it| it.groups))
+    }
 }
 
 impl LoginSettings {

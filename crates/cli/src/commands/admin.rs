@@ -12,6 +12,7 @@ mod raise_level;
 pub(super) mod removal;
 mod researchers;
 mod retire;
+mod unbind;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -101,7 +102,7 @@ enum Task {
     /// Give a token to everybody in a sheet, or to nobody if a row is faulty. It is safe to repeat.
     ///
     /// With --sync, it exits with 3 if a gateway has not confirmed the revocations, or too few nodes have
-    /// saved them.
+    /// saved them. It also exits with 3 if a row or a revocation has not reached its person.
     AddResearchers(researchers::Newcomers),
     /// Let researchers' tokens last longer. Their secrets stay the same.
     ExtendTokens(extend_tokens::ExtendTokens),
@@ -133,7 +134,18 @@ enum Task {
     /// Revoke a researcher's token, and take them out of all groups.
     ///
     /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
-    RevokeResearcher { name: String },
+    /// It also exits with 3 if the person may still log in under another name.
+    RevokeResearcher {
+        name: String,
+        /// Their address at the provider of logins, if no sheet has given it.
+        #[arg(long, value_name = "ADDRESS")]
+        email: Option<String>,
+    },
+    /// Take names from the accounts that have logged in under them, and end their tokens.
+    ///
+    /// Each name keeps its groups, and goes to the next account that logs in with its address. Exits with
+    /// 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
+    UnbindAccount(unbind::Unbind),
     /// Leave a lab out of all searches until it is reinstated. Answers list it as `suspended`.
     ///
     /// Exits with 3 if it is recorded, but a gateway has not confirmed it or too few nodes have saved it.
@@ -288,14 +300,15 @@ async fn carry_out(
     let removes = match &task {
         Task::RemoveFromGroup(_)
         | Task::RevokeResearcher { .. }
+        | Task::UnbindAccount(_)
         | Task::RevokeCertificate { .. } => true,
         Task::SuspendLab(_) | Task::RevokeLab(_) => true,
         Task::AddResearcher(newcomer) => newcomer.replace,
-        Task::AddResearchers(newcomers) => newcomers.replace || newcomers.sync,
+        Task::AddResearchers(newcomers) => newcomers.replace || newcomers.sync || newcomers.login,
         _ => false,
     };
     let era_of_removal = if removes { Some(folder()?.era().await) } else { None };
-    let era_of_removal = match (era_of_removal.transpose(), &task) {
+    let mut era_of_removal = match (era_of_removal.transpose(), &task) {
         (Err(error), Task::RevokeCertificate { node })
             if let Some(advice) = folder()?.give_up_keys_of_replica(node)? =>
         {
@@ -303,6 +316,7 @@ async fn carry_out(
         }
         (era, _) => era?,
     };
+    let mut unreached = Vec::new();
     match task {
         Task::Found(found) => *subjects = found.run(path).await?,
         Task::Init { directory, registrar } => {
@@ -342,7 +356,13 @@ async fn carry_out(
         Task::Invitations(list) => list.print(&folder()?).await?,
         Task::ExtendTokens(tokens) => *subjects = tokens.extend(&folder()?).await?,
         Task::AddResearcher(newcomer) => newcomer.add(&folder()?).await?,
-        Task::AddResearchers(newcomers) => newcomers.run(&folder()?, subjects).await?,
+        Task::AddResearchers(newcomers) => {
+            let is_removal = newcomers.replace || newcomers.sync;
+            let report = newcomers.run(&folder()?, subjects, command).await?;
+            era_of_removal = era_of_removal.filter(|_| is_removal || !report.ended.is_empty());
+            unreached = report.unreached;
+        }
+        Task::UnbindAccount(unbind) => *subjects = unbind.run(&folder()?, command).await?,
         Task::Log(log) => log.print(&folder()?, &ActLog::in_folder(path))?,
         Task::Researchers { json } => {
             researchers::print(directory().await?.researchers().await?, json)?
@@ -360,8 +380,11 @@ async fn carry_out(
             groups::remove(&folder()?, &ActLog::in_folder(path), &group, &researchers).await?;
         }
         Task::Groups { json } => print_groups(&directory().await?.roster().await?.groups, json),
-        Task::RevokeResearcher { name } => {
-            folder()?.revoke_researchers(std::slice::from_ref(&name)).await?;
+        Task::RevokeResearcher { name, email } => {
+            if let Some(address) = email {
+                folder()?.give_address(&name, &address).await?;
+            }
+            unreached = folder()?.revoke_researchers(std::slice::from_ref(&name)).await?;
             println!("Revoked the token of {name}.");
         }
         Task::SuspendLab(LabToRemove { name, forgotten }) => {
@@ -442,10 +465,11 @@ async fn carry_out(
             );
         }
     }
-    match era_of_removal {
-        Some(era) => removal::finish(&folder()?, era).await,
-        None => Ok(ExitCode::SUCCESS),
-    }
+    let code = match era_of_removal {
+        Some(era) => removal::finish(&folder()?, era).await?,
+        None => ExitCode::SUCCESS,
+    };
+    Ok(removal::name_unreached(&unreached, code))
 }
 
 fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {

@@ -4,13 +4,14 @@
 use std::collections::BTreeMap;
 
 use super::DirectoryClient;
-use crate::revocation::in_force;
-use crate::{Delta, DirectoryError, Exclusion, Owner, Revocation};
+use crate::revocation::{expiry_of, in_force, level_of};
+use crate::{Delta, DirectoryError, Enrolment, Exclusion, Owner, Revocation, Stamp};
 
 /// What the directory has on record of those whom [`DirectoryClient::researchers`] does not list.
 #[derive(Default)]
 pub struct Absentees {
     last_tokens: BTreeMap<String, [u8; 32]>,
+    groups: BTreeMap<String, Vec<String>>,
     records: BTreeMap<Revocation, ()>,
 }
 
@@ -29,7 +30,12 @@ impl DirectoryClient {
         let mut all = Delta::default();
         self.read_on(&mut all).await?;
         Ok(Absentees {
-            last_tokens: all.researchers.into_iter().map(|it| (it.name, it.token_hash)).collect(),
+            last_tokens: all
+                .researchers
+                .iter()
+                .map(|it| (it.name.clone(), it.token_hash))
+                .collect(),
+            groups: all.researchers.into_iter().map(|it| (it.name, it.groups)).collect(),
             records: all.revocations.into_iter().map(|sealed| (sealed.revocation, ())).collect(),
         })
     }
@@ -96,6 +102,31 @@ impl Absentees {
 
     pub fn owners(&self) -> impl Iterator<Item = Owner> {
         self.records.keys().filter_map(Owner::read)
+    }
+
+    /// Every edition, in no order.
+    pub fn enrolments(&self) -> impl Iterator<Item = Enrolment> {
+        self.records.keys().filter_map(Enrolment::read)
+    }
+
+    pub fn level(&self) -> u16 {
+        level_of(&self.records)
+    }
+
+    /// Nothing if the directory does not have the researcher.
+    pub fn groups_of(&self, name: &str) -> Option<&[String]> {
+        self.groups.get(name).map(Vec::as_slice)
+    }
+
+    /// When the latest token of this name ends, if it has an end.
+    pub fn expiry_of(&self, name: &str) -> Option<u64> {
+        expiry_of(&self.records, self.last_token(name)?)
+    }
+
+    /// Whether they have been revoked, even if that was undone.
+    pub fn was_ever_dismissed(&self, name: &str) -> bool {
+        let made = |at| Revocation::Excluded(Exclusion::Dismissal(name.to_owned()), at);
+        self.records.range(made(Stamp::default())..=made(Stamp::LAST)).next().is_some()
     }
 
     /// Whether the directory has them and their groups, and has lost only their latest token.

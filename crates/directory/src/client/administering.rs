@@ -10,7 +10,7 @@ use crate::protocol::{Reply, Request};
 use crate::revocation::SealKey;
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
 use crate::{
-    Admission, Cursor, DirectoryError, Entrant, Exclusion, NewLab, NewResearcher, Owner,
+    Admission, Cursor, DirectoryError, Enrolment, Entrant, Exclusion, NewLab, NewResearcher, Owner,
     ResearcherSummary, Revocation, Roster,
 };
 
@@ -54,6 +54,11 @@ impl DirectoryClient {
 
     pub async fn record_owner(&self, owner: &Owner) -> Result<(), DirectoryError> {
         self.record_revocations(vec![owner.record()]).await
+    }
+
+    /// It needs level 18.
+    pub async fn record_enrolments(&self, all: &[Enrolment]) -> Result<(), DirectoryError> {
+        self.record_revocations(all.iter().map(Enrolment::record).collect()).await
     }
 
     /// Each token's hash comes with its later end, in seconds since 1970. It needs level 17.
@@ -161,6 +166,21 @@ impl DirectoryClient {
         for some in researchers.chunks(MAX_MEMBERS_AT_ONCE) {
             let (group, researchers) = (group.to_owned(), some.to_vec());
             self.amend(Amendment::SetGroup { group, researchers, is_member }).await?;
+        }
+        Ok(())
+    }
+
+    /// Puts researchers in a group, unless one has been taken out of it since `read`.
+    pub async fn join_group_after(
+        &self,
+        read: Cursor,
+        group: &str,
+        researchers: &[String],
+    ) -> Result<(), DirectoryError> {
+        for some in researchers.chunks(MAX_MEMBERS_AT_ONCE) {
+            let (group, researchers) = (group.to_owned(), some.to_vec());
+            let joining = Amendment::SetGroup { group, researchers, is_member: true };
+            self.amend_after(read, joining).await?;
         }
         Ok(())
     }

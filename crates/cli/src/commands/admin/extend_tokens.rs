@@ -26,11 +26,18 @@ impl ExtendTokens {
     /// Returns those whose tokens now last longer.
     pub async fn extend(self, folder: &AdminFolder) -> anyhow::Result<Vec<String>> {
         let end = end_after(self.expires)?;
-        let Extension { extended, unchanged, tokenless, undated, logging_in, unread_columns } =
-            match self.sheet {
-                Some(sheet) => folder.extend_tokens_by_sheet(&sheet, end).await?,
-                None => folder.extend_tokens(&self.names, end.context("give --expires")?).await?,
-            };
+        let Extension {
+            extended,
+            unchanged,
+            tokenless,
+            undated,
+            logging_in,
+            held_to_date,
+            unread_columns,
+        } = match self.sheet {
+            Some(sheet) => folder.extend_tokens_by_sheet(&sheet, end).await?,
+            None => folder.extend_tokens(&self.names, end.context("give --expires")?).await?,
+        };
         println!("Tokens extended: {}{}.", extended.len(), in_brackets(&extended));
         if !unchanged.is_empty() {
             println!("Lasting as long already: {}{}.", unchanged.len(), in_brackets(&unchanged));
@@ -53,6 +60,13 @@ impl ExtendTokens {
                 "warning: some tokens keep their end, since their rows have no date{}. Give --expires \
                  to extend those too.",
                 in_brackets(&undated)
+            );
+        }
+        if !held_to_date.is_empty() {
+            eprintln!(
+                "warning: some tokens last no longer than the date of the row that lists them{}. \
+                 Change that date, and repeat `admin add-researchers --login`.",
+                in_brackets(&held_to_date)
             );
         }
         warn_of_unread(&unread_columns);

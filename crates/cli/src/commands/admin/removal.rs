@@ -44,6 +44,12 @@ pub fn exit_code(unheard: &Unheard) -> ExitCode {
     if unheard.is_settled() { ExitCode::SUCCESS } else { ExitCode::from(NOT_EVERYWHERE) }
 }
 
+/// Each of the `unreached` says whom a command has missed, which makes its `code` 3.
+pub fn name_unreached(unreached: &[String], code: ExitCode) -> ExitCode {
+    unreached.iter().for_each(|it| eprintln!("warning: {}.", client::printable(it)));
+    if unreached.is_empty() { code } else { ExitCode::from(NOT_EVERYWHERE) }
+}
+
 /// For all but retirements.
 pub async fn finish(folder: &AdminFolder, era: Era) -> anyhow::Result<ExitCode> {
     let unheard = await_it(folder, era, None).await?;

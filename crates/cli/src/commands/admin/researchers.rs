@@ -25,14 +25,20 @@ pub struct Newcomer {
     /// The token stops working after so many days. Without this, it works until it is revoked.
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..=36500))]
     expires: Option<u16>,
+    /// Their address at the provider of logins, so that no claim admits them under a second name.
+    #[arg(long, value_name = "ADDRESS")]
+    email: Option<String>,
     #[command(flatten)]
     lift: Lift,
 }
 
 impl Newcomer {
     pub async fn add(self, folder: &AdminFolder) -> anyhow::Result<()> {
-        let Newcomer { name, group: groups, replace, expires, lift } = self;
+        let Newcomer { name, group: groups, replace, expires, email, lift } = self;
         groups.iter().try_for_each(|group| directory::check_name(group))?;
+        if let Some(address) = &email {
+            folder.check_address(&name, address).await?;
+        }
         let admit = async || folder.add_researcher(&name, replace, end_after(expires)?).await;
         let token = lift.grant(folder, [Exclusion::Dismissal(name.clone())], admit).await?;
         eprintln!("The token of {name}, which is shown only now:");
@@ -47,7 +53,9 @@ impl Newcomer {
                 )
             })?;
         }
-        Ok(())
+        let Some(address) = email else { return Ok(()) };
+        let noted = folder.give_address(&name, &address).await;
+        noted.context("the token works, but the address is not noted; repeat this with --replace")
     }
 }
 
@@ -62,7 +70,7 @@ pub struct Newcomers {
     /// Give no tokens, and let everybody get theirs with `spectramesh login`. The sheet needs the column
     /// `email`. A row's date, or --expires, then says until when they may search.
     #[arg(long, conflicts_with = "tokens")]
-    login: bool,
+    pub login: bool,
     /// Also put everybody in this group. Repeat the flag for several.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     group: Vec<String>,
@@ -83,16 +91,30 @@ pub struct Newcomers {
     /// With --sync, revoke nobody who is in this group. Repeat the flag for several.
     #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "sync")]
     keep_group: Vec<String>,
+    /// With --sync, revoke only these, or nobody if it is empty. `admin log` adds it, so that a repeat
+    /// spares those who came later.
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "sync")]
+    revoke_only: Option<Vec<String>>,
     #[command(flatten)]
     confirmation: Confirmation,
 }
 
 impl Newcomers {
-    /// `changed` gets those who were added or revoked.
-    pub async fn run(self, folder: &AdminFolder, changed: &mut Vec<String>) -> anyhow::Result<()> {
+    /// `changed` gets those who were added or revoked, and the logged `command` whom it was meant for.
+    pub async fn run(
+        self,
+        folder: &AdminFolder,
+        changed: &mut Vec<String>,
+        command: &mut Vec<String>,
+    ) -> anyhow::Result<IntakeReport> {
         let mut leavers = Vec::new();
         if self.sync {
             leavers = folder.missing_from(&self.sheet, &self.keep_group).await?;
+            match &self.revoke_only {
+                Some(meant) => leavers.retain(|name| meant.contains(name)),
+                None if leavers.is_empty() => command.push("--revoke-only=".to_owned()),
+                None => command.extend(leavers.iter().map(|it| format!("--revoke-only={it}"))),
+            }
             println!("Researchers whom the sheet lacks, to be revoked: {}.", leavers.len());
             leavers.iter().for_each(|name| println!("  {name}"));
         }
@@ -100,31 +122,28 @@ impl Newcomers {
             self.confirmation.ask("Revoke their tokens, and take them out of all groups?")?;
         }
         // First, so that a sheet which is refused revokes nobody.
-        let dead = self.add(folder, changed).await?;
+        let mut report = self.add(folder).await?;
+        changed.extend(report.added.iter().chain(&report.ended).cloned());
         if !leavers.is_empty() {
             changed.extend(leavers.clone());
-            folder.revoke_researchers(&leavers).await.context(
+            let unreached = folder.revoke_researchers(&leavers).await.context(
                 "the newcomers were added, but not all of the others were revoked; repeat the command",
             )?;
+            report.unreached.extend(unreached);
             println!("Revoked: {}.", leavers.len());
         }
         ensure!(
-            dead.is_empty(),
+            report.dead.is_empty(),
             "the rest is done, but some tokens in {} have been revoked, and no command revives \
              one{}. Those people have another token. If they do not hold that one, give them a new one \
              with --replace and a new file of tokens",
             self.tokens.unwrap_or_default().display(),
-            in_brackets(&dead)
+            in_brackets(&report.dead)
         );
-        Ok(())
+        Ok(report)
     }
 
-    /// Returns those whose tokens in the file are dead.
-    async fn add(
-        &self,
-        folder: &AdminFolder,
-        changed: &mut Vec<String>,
-    ) -> anyhow::Result<Vec<String>> {
+    async fn add(&self, folder: &AdminFolder) -> anyhow::Result<IntakeReport> {
         let (sheet, groups) = (self.sheet.clone(), self.group.clone());
         groups
             .iter()
@@ -136,11 +155,11 @@ impl Newcomers {
             _ => TakenNames::Refuse,
         };
         let intake = Intake { sheet, groups, expires: end_after(self.expires)?, taken_names };
-        let IntakeReport { added, repeated, skipped, differing, dead, unread_columns } =
-            match &self.tokens {
-                Some(tokens) => folder.add_researchers(&intake, tokens).await?,
-                None => folder.list_for_login(&intake).await?,
-            };
+        let report = match &self.tokens {
+            Some(tokens) => folder.add_researchers(&intake, tokens).await?,
+            None => folder.list_for_login(&intake).await?,
+        };
+        let IntakeReport { added, repeated, skipped, differing, ended, .. } = &report;
         let (new, old) = (added.len(), repeated.len());
         match self.tokens.as_ref().map(|it| it.display()) {
             Some(file) => {
@@ -155,24 +174,27 @@ impl Newcomers {
             println!(
                 "Skipped, since the name is taken: {}{}.",
                 skipped.len(),
-                in_brackets(&skipped)
+                in_brackets(skipped)
             );
         }
+        if !ended.is_empty() {
+            let names = in_brackets(ended);
+            println!("Tokens ended, since they outlasted their rows: {}{names}.", ended.len());
+        }
         if self.login && !differing.is_empty() {
-            let names = in_brackets(&differing);
+            let names = in_brackets(differing);
             eprintln!(
-                "warning: some lack the groups of their row{names}. Use `admin add-to-group`."
+                "warning: some lack the groups of their row, since you took them out{names}. Use `admin add-to-group`."
             );
         } else if !differing.is_empty() {
             eprintln!(
                 "warning: some were added before, and are revoked or lack the groups or the date of \
                  their row{}. Use `admin add-to-group` or `admin extend-tokens`, or --replace with a new file of tokens.",
-                in_brackets(&differing)
+                in_brackets(differing)
             );
         }
-        warn_of_unread(&unread_columns);
-        changed.extend(added);
-        Ok(dead)
+        warn_of_unread(&report.unread_columns);
+        Ok(report)
     }
 }
 
