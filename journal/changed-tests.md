@@ -945,5 +945,6 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | `test_a_revoked_person_cannot_log_in_again_even_after_a_restore` (LG1) | A token by hand no longer lets the account log in. It must be refused, and get in once it is listed | Stricter. No second reader yet |
 | The probes of OP5, OP12 and OP14 | Their setup revokes the harness's researcher with `--email`, since that now exits with 3 otherwise (JN25). That of OP14 repeats the commands from `admin log`, as its promise says, and not as typed | The same assertions. No second reader yet |
 | The probes of AS1 and AS8 | The first names the setting that stands for Google's issuer on loopback. The second runs `unbind-account --all`, where it tried `--replace` | The same assertions. No second reader yet |
-| `test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named`, and the sync of the restore test | The first is refused with the first name, which the directory now knows. The sync exits with 3 for the researchers of `up`, who have no address | The same refusals, and the warning is checked. No second reader yet |
+| `test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named`, and the restore test | A claim is refused with the name of its address, which the directory now knows. The sync exits with 3 for the researchers of `up`, who have no address | The same refusals, and the warning is checked. No second reader yet |
 | The probe of Q13 | The contract now charges by bins. It demands a charge for each window that touches the bin, and none for the others | **Weaker** for windows between the bin's edge and the precursor, by decision. No second reader yet |
+| `only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so` (JN24) | Its uploads ask with `--keep-usi`, and a further one that does not must show no USI | Stricter. No second reader yet |

@@ -37,7 +37,7 @@ pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
     DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MAX_MARKS, NOT_INHERITED,
     PresentContext, Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UNTRACED,
-    UPLOAD, Withdrawal,
+    UPLOAD, USIS, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use entry::EntryRecord;

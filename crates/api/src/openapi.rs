@@ -186,6 +186,7 @@ fn budget() {}
         ("SpectraMesh-Context-Version" = Option<String>, Header, description = "With replace: the old deposit's `context_version` in the list. It is needed to change a context that was corrected."),
         ("SpectraMesh-Upload" = Option<String>, Header, description = "A random name, by which /v1/uploads tells how much of this upload has come."),
         ("SpectraMesh-Converted-From" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the run's or library's own file, in hexadecimal. The lab records it from level 16 on. Once a deposit of that file is withdrawn, another reading of it needs replace with that number."),
+        ("SpectraMesh-Usis" = Option<String>, Header, description = "With keep, a guarded lab saves the file's public USIs, so that its hits show the runs' names. An open lab saves them anyway."),
         ("SpectraMesh-Untraced" = Option<String>, Header, description = "With sources: the BLAKE3 hash of the file without its SPECTRAMESH_TRACE lines, in hexadecimal. It stands for the file's own."),
         ("SpectraMesh-Not-Inherited" = Option<String>, Header, description = "With replace: a value of the old context that the replacement does not inherit, as in origin=synthetic. It may be given several times."),
         ("organism" = Option<String>, Query, description = "This and the next nine are the context, which every researcher who may search the lab can see. A name or a term, such as human or NCBITaxon:9606. A deposit that has a context keeps it."),

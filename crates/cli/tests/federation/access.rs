@@ -365,9 +365,10 @@ async fn a_block_reaches_a_policy_file_behind_a_link() {
 async fn only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so() {
     let (federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
     let cases = [
-        ("PXD000001", "", true),
-        ("USI000000", "", false),
-        ("ward-7", "", false),
+        ("PXD000001", " --keep-usi", true),
+        ("USI000000", " --keep-usi", false),
+        ("ward-7", " --keep-usi", false),
+        ("PXD099999", "", false),
         ("PXD000002", " --no-usi", false),
     ];
     for (nth, (collection, flag, leaves)) in (2..).zip(cases) {
@@ -379,5 +380,31 @@ async fn only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so() {
         run(&federation, &format!("deposit titled.mgf --lab {LAB}{flag}"));
         let answer = federation.search_through(&request(measured), &[nth]).await;
         assert_eq!(answer.results[0].hits[0].usi, leaves.then_some(usi));
+    }
+}
+
+#[tokio::test]
+async fn a_deposit_gets_its_usis_only_by_a_replacement_that_asks_and_then_keeps_them() {
+    let (federation, _) = guarded(MeshOptions { labs: 1, ..Default::default() }).await;
+    let (measured, usi) =
+        (spectrum(602.0, &PEAKS.map(|mz| mz + 2.0)), "mzspec:PXD099999:p7:scan:1");
+    let mgf = String::from_utf8(library("PEPTIDEK", measured.clone()).to_mgf()).unwrap();
+    let titled = mgf.replacen("SEQ=", &format!("TITLE={usi}\nSEQ="), 1);
+    std::fs::write(federation.mesh.folder.path().join("titled.mgf"), titled).unwrap();
+    for (flags, number, warning) in [
+        ("", 2, "were not saved"),
+        (" --keep-usi", 2, "without its USIs"),
+        (" --keep-usi --replace", 3, ""),
+        ("", 3, ""),
+        (" --replace", 3, ""),
+    ] {
+        let said = run(&federation, &format!("deposit titled.mgf --lab {LAB} --json{flags}"));
+        let receipt: api::DepositReceipt =
+            serde_json::from_str(said.lines().last().unwrap()).unwrap();
+        assert_eq!(receipt.deposit, number, "{flags}");
+        assert_eq!(receipt.warnings.iter().any(|it| it.contains("USIs")), number == 2, "{said}");
+        assert!(receipt.warnings.concat().contains(warning), "{said}");
+        let answer = federation.search_through(&request(measured.clone()), &[number]).await;
+        assert_eq!(answer.results[0].hits[0].usi.as_deref(), (number == 3).then_some(usi));
     }
 }

@@ -8,7 +8,8 @@ use library::{Digest, Manifest};
 use spectra::{Provenance, Revision, ShortDigest};
 
 use super::error::DepositError;
-use super::parse::{self, DepositRequest, ParseReport, Survey};
+use super::parse::{self, DepositRequest, ParseReport, Rules, Survey};
+use super::usis::Usis;
 use crate::machine::{Evidence, Finding};
 use crate::storage::Storage;
 
@@ -43,7 +44,7 @@ impl Staged {
     ) -> Result<(library::DepositDraft, ParseReport), DepositError> {
         let deposit = (digest, Provenance { replaces, ..request.upload.provenance });
         let builder = disk.library.index().builder_within(disk.memory.room_for_new_deposit());
-        let rules = (true, Readers::Current);
+        let rules = (true, request.rules());
         parse::draft(&disk.library, builder, request, deposit, rules, visit)
     }
 
@@ -52,12 +53,12 @@ impl Staged {
         disk: &Storage,
         request: &DepositRequest,
         record: &RecordedDeposit,
-        readers: Readers,
+        rules: Rules,
     ) -> Result<Staged, DepositError> {
         let deposit = (record.digest, record.reading.provenance);
         let builder = disk.library.index().builder();
         let (draft, report) =
-            parse::draft(&disk.library, builder, request, deposit, (false, readers), |_| ())?;
+            parse::draft(&disk.library, builder, request, deposit, (false, rules), |_| ())?;
         Ok(Staged { manifest: disk.library.stage_draft(draft, &request.name)?, report })
     }
 }
@@ -70,8 +71,10 @@ pub struct KnownFiles {
     /// Or why this release cannot read them.
     survey: Result<Survey, String>,
     is_same: bool,
-    /// The deposit's file is missing, and these readers give its entries.
-    restored_by: Option<Readers>,
+    /// The upload asks for the USIs, and the deposit differs only in having none.
+    lacks_usis: bool,
+    /// The deposit's file is missing, and these rules give its entries.
+    restored_by: Option<Rules>,
 }
 
 impl KnownFiles {
@@ -85,7 +88,7 @@ impl KnownFiles {
     ) -> Result<KnownFiles, DepositError> {
         let record = recorded.as_ref();
         let held = held(disk, &digest, record)?;
-        let survey = match parse::survey(request, |_| ()) {
+        let mut survey = match parse::survey(request, |_| ()) {
             Err(DepositError::Unreadable(reason)) => Err(reason),
             survey => Ok(survey?),
         };
@@ -93,6 +96,19 @@ impl KnownFiles {
         let proof =
             missing.map_or(Ok(None), |it| readers_of(disk, it, request, survey.as_ref().ok()))?;
         let entries = held.as_ref().map_or(proof.map(|it| it.1), |it| it.provenance.entries);
+        // A deposit stays as it was made, with its USIs or without, unless the upload asks for them.
+        let mut lacks_usis = false;
+        if let Ok(today) = &survey
+            && today.has_public_usis
+            && entries.is_some_and(|it| it != today.entries)
+        {
+            let other = Rules { drops_usis: !today.rules.drops_usis, ..today.rules };
+            let other = parse::survey_as(other, request, |_| ())?;
+            lacks_usis = entries == Some(other.entries) && request.usis == Usis::AskedFor;
+            if entries == Some(other.entries) && !lacks_usis {
+                survey = Ok(other);
+            }
+        }
         let is_same = survey.as_ref().is_ok_and(|survey| entries == Some(survey.entries));
         // A run that was converted with earlier readers repeats their mistakes.
         let is_read_anew = request.upload.provenance.revision == Revision::CURRENT;
@@ -103,6 +119,7 @@ impl KnownFiles {
             held,
             survey,
             is_same,
+            lacks_usis,
             restored_by: proof.map(|it| it.0),
         })
     }
@@ -132,6 +149,9 @@ impl KnownFiles {
                  deposit the file as it is read now, add --replace (replace=known)",
                 if unidentified > 0 { "with" } else { "without" }
             ),
+            Ok(_) if self.lacks_usis => "this deposit stays as it was made, without its USIs. To \
+                withdraw it and deposit the file with them, add --replace (replace=known)"
+                .to_owned(),
             Ok(_) => api::DepositReceipt::KEEPS_EARLIER_ENTRIES.to_owned(),
             Err(reason) => format!(
                 "an earlier release made this deposit, and a new one would be refused: {reason}"
@@ -146,11 +166,11 @@ impl KnownFiles {
         request: &DepositRequest,
         record: &RecordedDeposit,
     ) -> Result<Staged, DepositError> {
-        if self.is_same {
-            return Staged::again(disk, request, record, Readers::Current);
+        if let (true, Ok(survey)) = (self.is_same, &self.survey) {
+            return Staged::again(disk, request, record, survey.rules);
         }
-        let readers = self.restored_by.expect("only entries that are proved are restored");
-        let manifest = Staged::again(disk, request, record, readers)?.manifest;
+        let rules = self.restored_by.expect("only entries that are proved are restored");
+        let manifest = Staged::again(disk, request, record, rules)?.manifest;
         Ok(Staged { manifest, report: self.into_report() })
     }
 
@@ -221,31 +241,37 @@ fn is_proved_same(
     match provenance.entries.or_else(|| disk.names.noted_entries(record)) {
         Some(entries) => entries == survey.entries,
         None => {
-            request.upload.bytes == record.digest
+            // The releases that noted no entries dropped no USIs.
+            !(survey.rules.drops_usis && survey.has_public_usis)
+                && request.upload.bytes == record.digest
                 && survey.read_alike_since <= provenance.revision
                 && survey.spectra == record.reading.spectra()
         }
     }
 }
 
-/// The latest readers that are proved to give a lost deposit's entries, and the digest of those.
-/// `today` is what the current ones make of the upload.
+/// The latest rules that are proved to give a lost deposit's entries, and the digest of those.
+/// `today` is what a new deposit of the upload would have.
 fn readers_of(
     disk: &Storage,
     record: &RecordedDeposit,
     request: &DepositRequest,
     today: Option<&Survey>,
-) -> Result<Option<(Readers, ShortDigest)>, DepositError> {
+) -> Result<Option<(Rules, ShortDigest)>, DepositError> {
     if let Some(survey) = today.filter(|it| is_proved_same(disk, record, request, it)) {
-        return Ok(Some((Readers::Current, survey.entries)));
+        return Ok(Some((survey.rules, survey.entries)));
     }
-    for readers in Readers::EARLIER {
-        match parse::survey_as(readers, request, |_| ()) {
-            Ok(survey) if is_proved_same(disk, record, request, &survey) => {
-                return Ok(Some((readers, survey.entries)));
+    let current = today.filter(|it| it.has_public_usis).map(|_| Readers::Current);
+    for readers in current.into_iter().chain(Readers::EARLIER) {
+        for drops_usis in [false, true] {
+            match parse::survey_as(Rules { readers, drops_usis }, request, |_| ()) {
+                Ok(survey) if is_proved_same(disk, record, request, &survey) => {
+                    return Ok(Some((survey.rules, survey.entries)));
+                }
+                Ok(survey) if survey.has_public_usis => {}
+                Ok(_) | Err(DepositError::Unreadable(_)) => break,
+                Err(error) => return Err(error),
             }
-            Ok(_) | Err(DepositError::Unreadable(_)) => {}
-            Err(error) => return Err(error),
         }
     }
     Ok(None)

@@ -28,6 +28,7 @@ mod unidentified;
 mod upload;
 mod upload_places;
 mod upload_progress;
+mod usis;
 
 use std::sync::Arc;
 

@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::error::DepositError;
 use super::pieces::{Piece, Pieces};
 use super::read_ahead::read_ahead;
+use super::usis::{self, Usis};
 use crate::machine::Upload;
 
 const MAX_PROBLEMS_LISTED: usize = 1000;
@@ -26,6 +27,7 @@ pub struct DepositRequest {
     pub name: String,
     pub skip_invalid: bool,
     pub keeps_unidentified: bool,
+    pub usis: Usis,
     /// Its sender has made sure that no program has the file open, if that is a database.
     pub is_closed: bool,
     pub log_level: LogLevel,
@@ -40,7 +42,19 @@ pub struct DepositRequest {
     pub draft: Mutex<Option<(DepositDraft, ParseReport)>>,
 }
 
+/// What decides a file's entries, beside the request.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub readers: Readers,
+    pub drops_usis: bool,
+}
+
 impl DepositRequest {
+    /// For a new deposit.
+    pub fn rules(&self) -> Rules {
+        Rules { readers: Readers::Current, drops_usis: self.usis == Usis::Dropped }
+    }
+
     pub fn is_large(&self) -> bool {
         self.file.written() >= LARGE_FILE_BYTES
     }
@@ -64,6 +78,9 @@ pub struct Survey {
     pub entries: ShortDigest,
     /// See [`LibraryReader::read_alike_since`].
     pub read_alike_since: Revision,
+    pub rules: Rules,
+    /// Whether the file has any, dropped or not.
+    pub has_public_usis: bool,
     pub report: ParseReport,
 }
 
@@ -72,15 +89,15 @@ pub fn survey(
     request: &DepositRequest,
     visit: impl FnMut(&TracedEntry),
 ) -> Result<Survey, DepositError> {
-    survey_as(Readers::Current, request, visit)
+    survey_as(request.rules(), request, visit)
 }
 
 pub fn survey_as(
-    readers: Readers,
+    rules: Rules,
     request: &DepositRequest,
     mut visit: impl FnMut(&TracedEntry),
 ) -> Result<Survey, DepositError> {
-    let mut entries = Entries::of(request, true, readers)?;
+    let mut entries = Entries::of(request, true, rules)?;
     let (mut spectra, mut digest) = (0, EntriesDigest::default());
     for entry in &mut entries {
         let traced = entry?;
@@ -89,7 +106,15 @@ pub fn survey_as(
         visit(&traced);
     }
     let read_alike_since = entries.reader.read_alike_since();
-    Ok(Survey { spectra, entries: digest.finish(), read_alike_since, report: entries.report() })
+    let (has_public_usis, report) = (entries.public_usis > 0, entries.report());
+    Ok(Survey {
+        spectra,
+        entries: digest.finish(),
+        read_alike_since,
+        rules,
+        has_public_usis,
+        report,
+    })
 }
 
 /// The deposit with this digest, which the file's entries make. It shows each to `visit`.
@@ -98,11 +123,11 @@ pub fn draft(
     builder: SegmentBuilder,
     request: &DepositRequest,
     (digest, provenance): (Digest, Provenance),
-    (is_new, readers): (bool, Readers),
+    (is_new, rules): (bool, Rules),
     mut visit: impl FnMut(&TracedEntry) + Send,
 ) -> Result<(DepositDraft, ParseReport), DepositError> {
     // Files that were taken once are taken again, so nobody need recall their flags.
-    let mut entries = Entries::of(request, request.skip_invalid || !is_new, readers)?;
+    let mut entries = Entries::of(request, request.skip_invalid || !is_new, rules)?;
     if is_new && !request.is_closed && entries.reader.remarks().may_lack_its_log {
         return Err(DepositError::MayBeOpen);
     }
@@ -145,13 +170,15 @@ struct Entries {
     /// They come first. If they stop short, the `reader` goes on from the index `given`.
     pieces: Option<Pieces>,
     given: u32,
+    drops_usis: bool,
+    public_usis: u64,
 }
 
 impl Entries {
     fn of(
         request: &DepositRequest,
         skip_invalid: bool,
-        readers: Readers,
+        Rules { readers, drops_usis }: Rules,
     ) -> Result<Entries, DepositError> {
         let file = &request.file;
         let source = file.read().map_err(library::Error::from)?;
@@ -168,11 +195,19 @@ impl Entries {
                 == (Format::Mgf, Readers::Current, false);
         let source = has_pieces.then(|| file.read().ok()).flatten();
         let pieces = source.and_then(|it| Pieces::of(it, file.written(), Entries::of_piece));
-        Ok(Entries { pieces, ..Entries::read_by(reader, skip_invalid) })
+        Ok(Entries { pieces, drops_usis, ..Entries::read_by(reader, skip_invalid) })
     }
 
     fn read_by(reader: LibraryReader<'static>, skip_invalid: bool) -> Entries {
-        Entries { reader, skip_invalid, report: ParseReport::default(), pieces: None, given: 0 }
+        Entries {
+            reader,
+            skip_invalid,
+            report: ParseReport::default(),
+            pieces: None,
+            given: 0,
+            drops_usis: false,
+            public_usis: 0,
+        }
     }
 
     fn of_piece(bytes: Vec<u8>) -> Option<Piece> {
@@ -184,6 +219,13 @@ impl Entries {
     }
 
     fn report(self) -> ParseReport {
+        let dropped = (self.drops_usis && self.public_usis > 0).then_some(self.public_usis);
+        let mut report = self.report_of_reading();
+        report.warnings.extend(dropped.map(usis::warning));
+        report
+    }
+
+    fn report_of_reading(self) -> ParseReport {
         if let Some(Pieces { decoys, corrected_precursors, .. }) = self.pieces {
             return ParseReport { decoys, corrected_precursors, ..self.report };
         }
@@ -198,6 +240,16 @@ impl Iterator for Entries {
     type Item = Result<TracedEntry, DepositError>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        let mut next = self.next_as_read()?;
+        if let Ok(traced) = &mut next {
+            self.public_usis += u64::from(usis::screen(&mut traced.entry, self.drops_usis));
+        }
+        Some(next)
+    }
+}
+
+impl Entries {
+    fn next_as_read(&mut self) -> Option<Result<TracedEntry, DepositError>> {
         if let Some(pieces) = &mut self.pieces {
             let next = pieces.next();
             if next.is_some() || pieces.is_whole() {
@@ -212,9 +264,7 @@ impl Iterator for Entries {
             }
         }
     }
-}
 
-impl Entries {
     fn read_next(&mut self) -> Option<Result<TracedEntry, DepositError>> {
         loop {
             let item = self.reader.next()?;
