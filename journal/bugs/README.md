@@ -12,17 +12,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 
 | Id | What happened |
 |---|---|
-| AS1 | [With Google, the former holder of an address can log in under a listed name, and keep it](AS1-former-holder-of-an-address-takes-a-name.md) |
-| AS2 | [With Keycloak on LDAP, a newcomer logs in as the leaver whose user name they got](AS2-reused-subject-gets-another-persons-name.md) |
 | AS3 | [While one replica is down, a clean restart of another's container stops the directory if that has an init](AS3-replica-under-an-init-leaves-no-witness.md) |
 | AS4 | [While one replica is down, a clean restart of another stops the directory if systemd has cleaned `/dev/shm`](AS4-removed-witness-goes-unnoticed.md) |
-| AS7 | [With Entra ID and the default settings, nobody can log in](AS7-entra-id-admits-nobody.md) |
-| AS8 | [With Entra ID, a new client locks everybody out of their names](AS8-new-client-locks-everybody-out.md) |
-| AS9 | [With AD FS, no login begins](AS9-both-names-of-the-page-stop-every-login.md) |
 | AS10 | [A Parquet table loses the quotes of its titles, and is refused](AS10-parquet-loses-the-quotes-of-titles.md) |
 | AS12 | [The recipe for Comet fails on two kinds of sound run, and no reason is shown](AS12-comet-fails-without-a-reason.md) |
 | AS13 | [One sound Parquet table aborts the command, and another is refused](AS13-sound-parquet-tables-are-not-read.md) |
-| AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
 | CL1 | [Two `lab watch --convert` on one folder deposit a run with another run's spectra, or half of its own](CL1-second-watcher-swaps-converted-runs.md) |
 | CL2, US1, SU6 | [`lab watch --keep-unidentified` undoes a confirmed correction of a context, and shows removed fields again](CL2-labels-undo-a-corrected-context.md) |
 | CL6 | [`lab watch --once` exits with 0 although a run is held, or its file or table is cut off](CL6-once-succeeds-beside-a-failed-table.md) |
@@ -41,7 +35,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO9 | [Just after a failed upload, a late `--replace` erases a later deposit](CO9-failed-upload-lets-a-late-replace-through.md) |
 | CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
 | CO16 | [A lab that has ever had a retirement can be `unproven` for 2 s whenever the directory restarts](CO16-old-retirement-makes-a-lab-unproven.md) |
-| DF2 | [`extend-tokens NAME` extends a login's token beyond its row's date](DF2-extend-tokens-passes-a-rows-date.md) |
 | DF3 | [`lab watch` can convert a `.wiff2` run while its data are still being written](DF3-growing-wiff2-counts-as-settled.md) |
 | F340 | [far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
@@ -82,13 +75,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN21 | [If a site's keepers go back with the directory, a revoked token gets hits](JN21-restored-site-opens-without-a-revocation.md) |
 | JN22 | [A restore forgets a confirmed block in silence](JN22-restored-machine-and-directory-forget-a-block.md) |
 | JN23 | [A cut-off node goes on answering a blocked researcher](JN23-cut-off-node-answers-a-blocked-researcher.md) |
-| JN24 | [A USI whose data set is not yet public leaves the lab with its run's name](JN24-private-accession-leaves-in-a-usi.md) |
-| JN25 | [A revoked researcher logs in again by a claim](JN25-revoked-researcher-logs-in-by-a-claim.md) |
 | JN26 | [A revocation exits with 0 although a gateway goes on serving that token](JN26-removal-overlooks-a-gateway-without-a-seat.md) |
 | JN27 | [After a restore, a confirmed withdrawal leaves the run's last reading on the disk](JN27-withdrawal-leaves-a-later-reading-on-the-disk.md) |
 | JN28 | [Beside nodes of 0.4.0, a withdrawn context stays on a disk, and a cut-off gateway misses revocations](JN28-faults-of-the-last-release-remain.md) |
 | JN29 | [One member can keep the replicas busy, or fill a lab's uplink](JN29-some-paths-have-no-ration.md) |
-| JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
 | JN31 | [A lab that restarts during an outage of the directory is missing until that ends](JN31-restarted-lab-waits-out-an-outage.md) |
 | JN32 | [A node can use more memory than `memory_mb`](JN32-memory-limit-is-no-bound.md) |
 | JN33 | [After a restore under load, a replica can be unwell for 40 s](JN33-replica-is-unwell-after-a-restore.md) |
@@ -128,6 +118,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | K84 | [If most keepers are lost together, a restarted directory needs the administrator](K84-most-keepers-are-lost-together.md) |
 | K91 | [After an orderly shutdown, the directory waits for the last nodes that stopped](K91-orderly-shutdown-waits-for-its-last-nodes.md) |
 | K92 | [A new leader forgot which keepers were stopped cleanly](K92-new-leader-forgets-clean-stops.md) |
+| LG2 | [A lab that is asked although no window touches its bins charges for that](LG2-lab-that-is-asked-in-vain-charges.md) |
+| LG3 | [A file's name can put a formula into `psms.pin`](LG3-pin-file-can-have-a-formula.md) |
+| LG4 | [A leaf keeps the bins and the summary of a lab that has left it](LG4-leaf-keeps-a-former-labs-bins.md) |
 | LM1 | [A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts](LM1-removal-misses-a-cut-off-gateway.md) |
 | LM2 | [A researcher who may search a lab can read most of its contexts](LM2-researcher-reads-most-contexts.md) |
 | LM3 | [New gateways still get the precursor bins of a withdrawn deposit](LM3-bins-outlast-a-withdrawal.md) |
@@ -135,18 +128,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | OP1 | [After a lab gains a third node, a cut-off node gives withdrawn deposits and misses new ones](OP1-third-node-leaves-a-cut-off-peer-stale.md) |
 | OP2 | [A move by way of a further node has no handover: the revoked machine gives withdrawn deposits](OP2-move-by-a-further-node-has-no-handover.md) |
-| OP3 | [After a restore, a researcher whom a claim admitted escapes the group that a lab blocks](OP3-restore-frees-a-claims-researcher-from-a-blocked-group.md) |
-| OP4 | [A researcher who is listed again is not put into the row's groups, and nothing says so](OP4-relisted-researcher-lacks-the-rows-groups-in-silence.md) |
-| OP5 | [The documented step after a restore of the administrator's folder does not mend the list of logins](OP5-repeated-sheet-does-not-mend-a-restored-login-list.md) |
 | OP6 | [During a handover, `admin retire` exits with 0 and says that the hits have stopped, while the old machine gives them](OP6-retire-overlooks-the-replaced-machine.md) |
 | OP7 | [A change of the policy exits with 0 while a revoked peer, for which the node refuses deposits, follows the old one](OP7-policy-overlooks-a-revoked-peer.md) |
-| OP8 | [After the directory and the administrator's folder are restored together, no flag lets a sheet be repeated](OP8-sheet-fails-after-both-restores.md) |
 | OP9 | [A replaced machine comes back through a leaf that missed its revocation, and gives `complete` answers by its old policy](OP9-leaf-misses-the-revocation-of-a-moved-lab.md) |
-| OP10 | [A guest who is later listed keeps a second name, so the row's groups, date and revocation miss them](OP10-listed-guest-keeps-a-second-name.md) |
 | OP11 | [A cut-off gateway gets the notice of a revoked researcher, and does not obey it](OP11-cut-off-gateway-ignores-a-dismissal.md) |
-| OP12 | [Once a listed person's address changes, their row's date no longer counts](OP12-row-with-a-new-address-loses-its-date.md) |
 | OP13 | [A directory that begins again at level 16 never gets the deposits' dates back](OP13-emptied-directory-never-gets-the-dates-back.md) |
-| OP14 | [Repeating the log after a restore revokes those whom a later sheet has listed](OP14-repeated-sync-revokes-later-newcomers.md) |
 | P30 | [the registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | PG1 | [The table of sightings is barely readable, also on a laptop](PG1-sightings-are-barely-readable.md) |
 | PG2 | [On a phone the answer about sightings ends up above the screen](PG2-answer-is-above-the-screen.md) |
@@ -161,7 +147,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | PG11 | [A token that is changed during a restore searches the earlier user's file](PG11-new-token-searches-the-earlier-file.md) |
 | PG12 | [A copy of a tab deletes the first tab's saved result](PG12-copied-tab-deletes-a-result.md) |
 | PG13 | [Some of the page's messages do not say what to do](PG13-messages-are-rough.md) |
-| Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | RE1 | [`not_detected` is said of a protein that the labs hold only at another charge](RE1-protein-held-at-another-charge-is-not-detected.md) |
 | RE2 | [A `psm_utils.tsv` that 0.5.0 wrote is deposited with its weak matches](RE2-psm-utils-table-of-050-deposits-weak-matches.md) |
 | SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
@@ -225,7 +210,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | A16 | [withdrawn data stayed on the disk of a healthy node](A16-withdrawn-data-stays.md) |
 | A17 | [a log file that could not be opened never counted as lost](A17-unopenable-file-never-lost.md) |
 | A18 | [the daily check of the log read the page cache](A18-check-reads-the-cache.md) |
+| AS1 | [With Google, the former holder of an address can log in under a listed name, and keep it](AS1-former-holder-of-an-address-takes-a-name.md) |
+| AS2 | [With Keycloak on LDAP, a newcomer logs in as the leaver whose user name they got](AS2-reused-subject-gets-another-persons-name.md) |
+| AS7 | [With Entra ID and the default settings, nobody can log in](AS7-entra-id-admits-nobody.md) |
+| AS8 | [With Entra ID, a new client locks everybody out of their names](AS8-new-client-locks-everybody-out.md) |
+| AS9 | [With AD FS, no login begins](AS9-both-names-of-the-page-stop-every-login.md) |
 | AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
+| AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
 | B1 | [MS2PIP 4's libraries got modifications on the wrong residue](B1-modification-on-the-wrong-residue.md) |
 | B2 | [Python and the web page dropped entries that the commands read](B2-python-drops-entries.md) |
 | B3 | [Python called a run complete, with a coverage that its hits contradicted](B3-uneven-coverage-was-hidden.md) |
@@ -284,6 +275,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | D16 | [one replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md) |
 | D16 | [overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | DF1 | [`identify --fasta` sends the file's peptides to every lab](DF1-fasta-peptides-go-to-every-lab.md) |
+| DF2 | [`extend-tokens NAME` extends a login's token beyond its row's date](DF2-extend-tokens-passes-a-rows-date.md) |
 | E1 | [one closed port at the leader stopped the directory](E1-closed-port-stops-directory.md) |
 | E2 | [five replicas could not spare two](E2-five-replicas-cannot-spare-two.md) |
 | E3 | [a returning replica never caught up](E3-replica-never-catches-up.md) |
@@ -689,6 +681,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
 | JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
 | JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
+| JN24 | [A USI whose data set is not yet public leaves the lab with its run's name](JN24-private-accession-leaves-in-a-usi.md) |
+| JN25 | [A revoked researcher logs in again by a claim](JN25-revoked-researcher-logs-in-by-a-claim.md) |
+| JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
 | JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
 | JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
@@ -771,6 +766,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | L30 | [`lab watch` did not say that a deleted file might be saved](L30-watch-denies-a-file-that-is-published.md) |
 | L31 | [A hung disk beside the policy stopped the saving of budgets](L31-hung-policy-disk-gives-the-budget-back.md) |
 | L32 | [A copy of an unconfirmed upload is saved unasked](L32-copy-of-an-unconfirmed-upload-doubles.md) |
+| LG1 | [A new token by hand lets a revoked account log in again, with no date and no groups](LG1-token-by-hand-lets-a-revoked-account-log-in.md) |
 | LI1, CO15 | [The scans of a large withdrawn deposit come back](LI1-large-withdrawn-deposit-comes-back.md) |
 | LI2 | [Withdrawing a large deposit kills a node with little memory, and again at every start](LI2-withdrawal-kills-a-small-node-for-good.md) |
 | LI3 | [Over TLS, a request's deadline begins only when its first 16 KB have come](LI3-first-tls-record-delays-the-deadline.md) |
@@ -814,6 +810,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | O31 | [A registrar that was paused while all replicas moved never finds them, and so neither do the nodes that ask it](O31-paused-registrar-loses-the-moved-replicas.md) |
 | O32 | [After a restore of the administrator's folder, `admin found` keeps a key for another host](O32-restored-found-keeps-a-key-for-another-host.md) |
 | O33 | [A replica that moves to an address which another has left leaves one replica stuck](O33-replica-at-a-reused-address-is-stuck.md) |
+| OP3 | [After a restore, a researcher whom a claim admitted escapes the group that a lab blocks](OP3-restore-frees-a-claims-researcher-from-a-blocked-group.md) |
+| OP4 | [A researcher who is listed again is not put into the row's groups, and nothing says so](OP4-relisted-researcher-lacks-the-rows-groups-in-silence.md) |
+| OP5 | [The documented step after a restore of the administrator's folder does not mend the list of logins](OP5-repeated-sheet-does-not-mend-a-restored-login-list.md) |
+| OP8 | [After the directory and the administrator's folder are restored together, no flag lets a sheet be repeated](OP8-sheet-fails-after-both-restores.md) |
+| OP10 | [A guest who is later listed keeps a second name, so the row's groups, date and revocation miss them](OP10-listed-guest-keeps-a-second-name.md) |
+| OP12 | [Once a listed person's address changes, their row's date no longer counts](OP12-row-with-a-new-address-loses-its-date.md) |
+| OP14 | [Repeating the log after a restore revokes those whom a later sheet has listed](OP14-repeated-sync-revokes-later-newcomers.md) |
 | P1 | [a replaced machine that woke up spoke for its lab](P1-replaced-machine-speaks-for-its-lab.md) |
 | P2 | [a newcomer that was invited under a member's name became that member](P2-newcomer-becomes-a-member.md) |
 | P3 | [a node published another lab's log as its own deposits](P3-lab-publishes-another-labs-log.md) |
@@ -870,6 +873,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | Q10 | [A gateway vouches for a number that it has only just missed](Q10-running-gateway-vouches-too-soon.md) |
 | Q11 | [A bare number is not guarded after a backup of level 15, or at a lab of 0.3.0](Q11-level-16-leaves-earlier-numbers-unguarded.md) |
 | Q12 | [After two restores, `--after` skipped a deposit of a lab that was cut off](Q12-after-trusts-an-unconfirmed-renumbered-lab.md) |
+| Q13 | [A search outside a lab's precursors is sometimes charged](Q13-search-outside-a-labs-precursors-is-charged.md) |
 | R1 | [Decoys of predicted libraries were saved as targets](R1-decoys-of-predicted-libraries-are-saved.md) |
 | R2 | [Prosit's modifications were lost](R2-bare-labeled-peptide-hides-modifications.md) |
 | R3, X2 | [An SDRF's town was published, or its country became another](R3-sdrf-publishes-a-town.md) |
