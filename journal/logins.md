@@ -44,7 +44,7 @@ We first meant to shorten a token by a second, earlier expiry. Gateways of 0.5.0
 
 `login/model_tests/` runs random sheets, logins, revocations, unbindings and restores of either backup on a real folder and a real replica, against a model that forgets nothing. Between a restore and its mending, a login may be refused but never be wrong.
 Its first 300 seeds found four faults. `add-to-group` took a revoked person whose last token a restore had lost. After both restores, an old token made somebody who had come back pass for revoked.
-A forgotten guest lost their group on being listed. And a repeated `add-researcher --email` was refused for a later row.
+A forgotten guest lost their group on being listed. And a repeated `add-researcher --email` was refused for a later row. Seeds 1,000 to 1,499 then passed.
 
 ## A new token at each login
 

@@ -20,7 +20,7 @@ impl AdminFolder {
     pub async fn unbind_accounts(&self, order: &Unbinding) -> anyhow::Result<Vec<String>> {
         let _alone = self.lock()?;
         let mut register = self.register(self.directory().await?).await?;
-        ensure!(self.offers_logins()?, "this folder has no login.toml, so nobody logs in");
+        self.require_logins()?;
         ensure!(
             register.keeps_enrolments(),
             "an account can be unbound only from level {} on; see `spectramesh admin raise-level \

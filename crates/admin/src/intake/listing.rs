@@ -5,13 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use directory::AddressHash;
 
 use super::rows::{self, Row};
 use super::{Intake, IntakeReport, TakenNames};
 use crate::AdminFolder;
-use crate::login::SETTINGS_FILE;
 use crate::people::{Register, moment};
 use crate::row_faults::Faults;
 
@@ -25,8 +24,7 @@ enum Verdict {
 impl AdminFolder {
     /// A repetition gives those who are listed the dates and the groups of their rows.
     pub async fn list_for_login(&self, intake: &Intake) -> anyhow::Result<IntakeReport> {
-        let settings = self.path.join(SETTINGS_FILE);
-        ensure!(self.offers_logins()?, "name a provider in {} first", settings.display());
+        self.require_logins()?;
         let (rows, unread_columns) = rows::read(&intake.sheet, &intake.groups)?;
         let _alone = self.lock()?;
         let mut register = self.register(self.directory().await?).await?;

@@ -34,8 +34,7 @@ use tokio::sync::Mutex;
 use self::attempts::Attempts;
 use self::granting::Granted;
 use self::provider::{Answer, Endpoints, Person, Provider, Tokens, code_has_expired};
-pub(crate) use self::settings::FILE as SETTINGS_FILE;
-use self::settings::LoginSettings;
+use self::settings::{FILE as SETTINGS_FILE, LoginSettings};
 use crate::{ActLog, AdminFolder, Token};
 
 /// In seconds. RFC 8628 has this both for the usual wait, and for what `slow_down` adds to it.

@@ -83,6 +83,12 @@ impl AdminFolder {
         is_present(&self.path.join(FILE))
     }
 
+    pub(crate) fn require_logins(&self) -> anyhow::Result<()> {
+        let path = self.path.join(FILE);
+        ensure!(self.offers_logins()?, "name a provider in {} first", path.display());
+        Ok(())
+    }
+
     /// Those that people join whom a claim admits. Nothing if no claim admits anybody.
     pub(crate) fn groups_of_guests(&self) -> anyhow::Result<Option<BTreeSet<String>>> {
         Ok(LoginSettings::read(&self.path)?.and_then(|it| it.admit).map(|it| it.groups))
