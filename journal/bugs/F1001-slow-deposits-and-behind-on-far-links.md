@@ -46,6 +46,9 @@ Each lab is offered over five changes a second there. Some of the slow ones came
 
 ## Tests
 
+The probe `far_labs_changes_take_over_ten_seconds` is expected to fail by the slow changes. It offers each of eight labs of three nodes twelve changes a second on `global`, with no fault.
+On four cores, 0.5.0 had a median of 5.2 s and a longest change of 10.4 s, so it shows narrowly. At eight changes a second the longest took 9.6 s, and 8.2 s at labs of one node. On `lan`, which is the control, it took 0.3 s.
+
 Only those seeds show the labs that are `behind`. We restored five replicas three times among eight idle labs on `global`, and all 300 answers from 5 s after each start were complete.
 So were all 479, at every gateway, when each lab had also withdrawn two deposits out of order since the backup. It may need deposits to be under way.
 

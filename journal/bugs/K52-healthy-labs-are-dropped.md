@@ -13,7 +13,10 @@ The gateway cannot show such a lab's hits to be exact in the time that is left, 
 
 ## Tests
 
-There is none, since each needs a fault at one moment of a batch, and we have not staged them.
+There is none, since two stagings on 0.5.0 did not show them. Each needs a fault at one moment of a batch.
+
+- We sent 25 batches a second to eight small labs on `global`, and killed twelve regionals one after the other. None of 1,085 answers lacked a lab. We killed no leaf, and forced no repair.
+- We sent 50 searches a second to two labs, and killed each of three replicas twice. All 1,500 answers were complete, and none had `stale_members`.
 
 ## Proposed fix
 

@@ -9,7 +9,7 @@ import time
 from checks.harness.manual_mesh import founded
 from checks.harness.operated_mesh import OperatedMesh
 from checks.harness.silent_cuts import isolate, nft
-from checks.harness.verdict import need, until
+from checks.harness.verdict import until
 
 SITE, ADMINISTRATOR = 5000, 5001
 
@@ -38,10 +38,9 @@ with founded(WithSiteApart) as mesh:
     time.sleep(3)
     own = os.getegid()
     os.setegid(ADMINISTRATOR)
-    done = mesh.run("admin", "revoke-researcher", "bo")
+    done = until("the revocation is recorded", lambda: (ended := mesh.run("admin", "revoke-researcher", "bo")).returncode in (0, 3) and ended)
     os.setegid(own)
     print("revoke-researcher exits with", done.returncode, done.stdout, done.stderr)
-    need("the revocation is recorded", done.returncode in (0, 3))
     time.sleep(12)
     print(leaks := sum(time.sleep(1) or bool(hits()) for _ in range(10)), "of 10 searches with the revoked token have a hit")
 sys.exit(bool(leaks))

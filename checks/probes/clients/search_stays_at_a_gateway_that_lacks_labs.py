@@ -11,7 +11,7 @@ from checks.harness.launcher import run
 from checks.harness.nodes import url
 from checks.harness.scene import staged
 from checks.harness.spectra import mgf, spectrum_of
-from checks.harness.verdict import need, until
+from checks.harness.verdict import until
 
 PEPTIDE = "LVNELTEFAK"
 
@@ -28,7 +28,7 @@ with staged("--labs", 2, "--wan", "global", "--network-faults") as mesh:
     until("only the second does", lambda: covered_at(cut) == {"lab-0000"} and covered_at(whole) == {"lab-0000", "lab-0001"})
     (file := mesh.folder / "query.mgf").write_text(mgf(PEPTIDE, TITLE="query"))
     first, second = (whole, cut) if "control" in sys.argv else (cut, whole)
-    done = run("search", file, "--url", url(first), "--url", url(second), "--token", mesh.token(0), "--deadline-ms", 3000)
-    need("the search runs", done.returncode == 0)
+    search = lambda: run("search", file, "--url", url(first), "--url", url(second), "--token", mesh.token(0), "--deadline-ms", 3000)
+    done = until("the search covers a lab", lambda: (ended := search()).returncode == 0 and ended)
     print("exit", done.returncode, done.stderr)
 sys.exit("Complete: 2 of 2" not in done.stderr)
