@@ -21,16 +21,21 @@ Each row below is 20,000 new schedules of `forks`, with [the corrected checker](
 |---|---|---|---|---|---|
 | The first two changes | 610,000,000 | 4 | 9,303 | 364 | 4,158 |
 | All but the last, and half of W564 | 620,000,000 | 1 | 9,264 | 344 | 4,219 |
+| All | 630,000,000 | 6 | 9,446 | 326 | 4,349 |
 
-Such counts are too small to prove a gain. The operator is asked as often as before.
+**The baseline for the next step is 7 failures in 40,000,** from the last two rows. These counts show no gain over the first row: the fixes end causes that `forks` seldom meets.
+Five of the last row's six seeds also fail on the code of the first. The operator is asked as often as before.
 
 | Seed | The checker says | Cause |
 |---|---|---|
 | 610004240 | A run has no reading | HI2 |
 | 610007312 | A withdrawn run is searched | A revival of a lost history came back while a withdrawal was under way, and the operator accepted it. The withdrawal took it for a later revival |
 | 610016882 | A deposit is retired that nobody removed | After two forks, a node called a replacement off by itself and erased it, as in JN2. We did not find what had ended its link |
-| 610015081 | A deposit is lost in silence | Not traced |
-| 620017074 | A withdrawn run is searched | Not traced |
+| 610015081 | A deposit is lost in silence | One node confirmed the lab before its peer had reported what its tip showed. That peer had just given way. We did not find why it was not waited for |
+| 620017074 | A withdrawn run is searched | One old disk gave a confirmed directory the later readings of a run that had been withdrawn since their loss was accepted |
+| 630003857, 630004702, 630016388 | An answer is not exact | A lost replacement came back, which looks like HI1. We read only the outline |
+| 630012802, 630015804 | A run has no reading | A returning replacement was withdrawn as it was published. We read only the outline |
+| 630009964 | A withdrawn run is searched | A file of a lost history got a number just after the operator accepted the loss, while a withdrawal was under way. It does not fail on the code of the first row, and we did not find out whether the fixes or only the schedule make the difference |
 
 ## What is left
 

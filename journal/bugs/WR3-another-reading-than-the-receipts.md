@@ -11,7 +11,7 @@ Of 19 such failures in 20,000 schedules, we traced four.
 - In two the lab rightly asked which of two readings to keep. The simulated operator chose wrongly, since it knew no receipts of replaced runs.
 - One is the product's. Two histories differed at an earlier number, and had each given a later number to their own reading of one run. The operator chose by the first number, and the other reading was dropped with no word.
 
-With the first two corrected, none of 40,000 further schedules failed so.
+With the first two corrected, none of 60,000 further schedules failed so.
 
 ## Cause
 
