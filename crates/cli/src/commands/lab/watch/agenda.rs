@@ -57,6 +57,7 @@ mod tests {
             file: name.into(),
             stamp: Default::default(),
             reason: String::new(),
+            fate: super::super::pairing::Fate::Unused,
         };
         let (mut agenda, now) = (Agenda::default(), Instant::now());
         let plan = vec![step("failing"), step("done"), step("new")];

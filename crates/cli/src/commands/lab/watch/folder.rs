@@ -32,6 +32,8 @@ const TABLE_ENDINGS: [&str; 11] = [
 
 /// Of the vendors' files and folders.
 const RAW_ENDINGS: [&str; 5] = [".raw", ".d", ".wiff", ".wiff2", ".lcd"];
+/// Of the files that have the spectra of a `.wiff` or a `.wiff2`.
+pub const SCIEX_ENDINGS: [&str; 2] = ["wiff.scan", "timeseries.data"];
 
 /// How long a file that could not be read is left alone.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(5);
@@ -63,22 +65,28 @@ impl Stamp {
         format!("{} bytes, modified at {}\n", self.length, self.modified.0)
     }
 
-    /// That of all the files in a vendor's folder together, or of a file and SCIEX's `.scan` beside it.
-    fn of_raw_data(path: &Path) -> Stamp {
-        let parts =
-            path.read_dir().into_iter().flatten().flatten().map(|part| match part.file_type() {
-                Ok(kind) if kind.is_dir() => Stamp::of_raw_data(&part.path()),
-                _ => Stamp::of(&part.path()),
-            });
-        parts.chain([Stamp::of(&path.with_extension("wiff.scan"))]).fold(
-            Stamp::of(path),
-            |all, one| Stamp {
-                length: all.length + one.length,
-                modified: all.modified.max(one.modified),
-                changed: all.changed.max(one.changed),
-            },
-        )
+    pub fn of_all(parts: &[PathBuf]) -> Stamp {
+        parts.iter().map(|it| Stamp::of(it)).fold(Stamp::default(), |all, one| Stamp {
+            length: all.length + one.length,
+            modified: all.modified.max(one.modified),
+            changed: all.changed.max(one.changed),
+        })
     }
+}
+
+/// All the files in a vendor's folder, or a file and those that SCIEX writes beside it, in order.
+pub fn parts_of_raw_data(path: &Path) -> Vec<PathBuf> {
+    let companions = SCIEX_ENDINGS.iter().filter(|_| has_ending(path, &[".wiff", ".wiff2"]));
+    let mut parts = Vec::from_iter(companions.map(|it| path.with_extension(it)));
+    let mut folders = vec![path.to_owned()];
+    while let Some(folder) = folders.pop() {
+        for part in folder.read_dir().into_iter().flatten().flatten() {
+            let is_folder = part.file_type().is_ok_and(|it| it.is_dir());
+            if is_folder { &mut folders } else { &mut parts }.push(part.path());
+        }
+    }
+    parts.sort();
+    [path.to_owned()].into_iter().chain(parts).filter(|it| it.is_file()).collect()
 }
 
 pub enum Content {
@@ -88,6 +96,8 @@ pub enum Content {
     Identifications(Summary),
     /// With the error of its disk, which may pass.
     Unreadable(String),
+    /// A file of spectra or a search engine's table that cannot be used, with the reason.
+    Faulty(String),
     /// With the reason why it is left.
     Other(String),
 }
@@ -123,7 +133,7 @@ impl Folder {
 
     pub fn stamp_of(&self, path: &Path) -> Stamp {
         match self.converts && is_named_like_raw_data(path) {
-            true => Stamp::of_raw_data(path),
+            true => Stamp::of_all(&parts_of_raw_data(path)),
             false => Stamp::of(path),
         }
     }
@@ -212,8 +222,22 @@ fn left_for(path: &Path, error: &FileError) -> Content {
     let reason = message.strip_prefix(&format!("{}: ", path.display())).unwrap_or(&message);
     match error {
         FileError::Disk { .. } => unreadable(reason),
+        FileError::Folder { .. } => Content::Other(reason.to_owned()),
+        _ if is_named_like_spectra(path) || looks_like_a_table(path) => {
+            Content::Faulty(reason.into())
+        }
         _ => Content::Other(reason.to_owned()),
     }
+}
+
+/// Notes and logs have the same endings.
+fn looks_like_a_table(path: &Path) -> bool {
+    is_named_like_a_table(path)
+        && matches!(
+            formats::open(path).and_then(|file| Format::of(file, "")),
+            Err(FileError::UnknownFormat { identifications: true, .. }
+                | FileError::Unreadable { .. })
+        )
 }
 
 fn unreadable(reason: impl std::fmt::Display) -> Content {
@@ -262,6 +286,26 @@ mod tests {
         assert!(!is_settled(0));
         std::fs::write(&path, "BEGIN IONS\nEND IONS\n").unwrap();
         assert_eq!([9, 18, 19, 20].map(is_settled), [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_sciex_run_settles_with_the_files_that_have_its_spectra() {
+        for ending in ["wiff.scan", "timeseries.data"] {
+            let (place, start) = (tempfile::tempdir().unwrap(), Instant::now());
+            let (path, mut folder) =
+                (place.path().join("a.wiff2"), Folder::new(Duration::from_secs(10), None));
+            folder.converts = true;
+            std::fs::write(&path, "settings").unwrap();
+            let mut is_settled = |(second, spectra)| {
+                if let Some(spectra) = spectra {
+                    std::fs::write(path.with_extension(ending), spectra).unwrap();
+                }
+                folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
+                !matches!(folder.files[&path].content, Content::Unsettled)
+            };
+            let looks = [(0, Some("one")), (10, Some("one, two")), (19, None), (20, None)];
+            assert_eq!(looks.map(&mut is_settled), [false, false, false, true], "{ending}");
+        }
     }
 
     #[test]

@@ -2,12 +2,11 @@
 //!
 //! They write into a hidden folder, and what they make is moved into sight only once they have
 //! succeeded. So the files themselves say what is done, and a restart repeats nothing.
-//! A hidden note beside a converted run tells its vendor's file from others of that name.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -17,9 +16,10 @@ use formats::{Identifications, LibraryItem};
 use super::folder::{
     Folder, Stamp, is_named_like_a_table, is_named_like_raw_data, is_named_like_spectra, plain_name,
 };
-use super::marks::{digest_of, run_of};
+use super::marks::run_of;
 use super::pairing::{NO_TABLE, Step};
-use super::state::FILE_PREFIX;
+use super::scratch::Scratch;
+use super::source_notes::{Note, SourceNotes};
 
 const HEADING: &str = "Converting and searching";
 const RUN_ENDINGS: [&str; 3] = [".mzml", ".mzxml", ".mgf"];
@@ -61,14 +61,16 @@ pub struct Tools {
     output: PathBuf,
     /// Each file gets one try, until it changes.
     tried: HashSet<(PathBuf, Stamp)>,
-    /// The vendors' files that agree with their notes, which are then not read at every look.
-    noted: HashSet<(PathBuf, Stamp)>,
+    /// The MGF files that have been read to their ends, and name no peptide.
+    unlabelled: HashSet<(PathBuf, Stamp)>,
+    notes: SourceNotes,
 }
 
 impl Tools {
-    pub fn new(flags: ToolFlags, folder: &Path) -> Tools {
+    pub fn new(flags: ToolFlags, folder: &Path, is_dry_run: bool) -> Tools {
         let output = flags.output.clone().unwrap_or_else(|| folder.to_owned());
-        Tools { flags, output, tried: HashSet::new(), noted: HashSet::new() }
+        let notes = SourceNotes::new(output.clone(), is_dry_run);
+        Tools { flags, output, tried: HashSet::new(), unlabelled: HashSet::new(), notes }
     }
 
     pub fn converts(&self) -> bool {
@@ -91,7 +93,7 @@ impl Tools {
                     if self.converts() && is_named_like_raw_data(file) =>
                 {
                     if let Some(run) = runs.get(&run_of(&file.with_extension("mgf"))) {
-                        objection = self.objection_to(file, run, folder);
+                        objection = self.notes.objection_to(file, run, folder);
                         if objection.is_none() {
                             *reason = format!("its run is taken from {}", run.display());
                             return true;
@@ -108,49 +110,18 @@ impl Tools {
             if self.command(tool).is_none() || self.tried.contains(&key) {
                 return true;
             }
-            if tool == Tool::Search && (!is_named_like_a_run(input) || names_peptides(input)) {
-                self.tried.insert(key);
-                return true;
+            if tool == Tool::Search && !self.unlabelled.contains(&key) {
+                if !is_named_like_a_run(input) || names_peptides(input) {
+                    self.tried.insert(key);
+                    return true;
+                }
+                self.unlabelled.insert(key.clone());
             }
             jobs.push(Job { tool, input: key.0, objection, stamp: key.1 });
             false
         });
         jobs.sort_by_key(|job| job.tool);
         jobs
-    }
-
-    fn note_for(&self, raw: &Path) -> PathBuf {
-        let run = digest_of(&run_of(&raw.with_extension("mgf")));
-        self.output.join(format!("{FILE_PREFIX}source-{}", &run[..32]))
-    }
-
-    /// Why the `run` of its name cannot stand for `raw`. One that the curator made has no note.
-    fn objection_to(&mut self, raw: &Path, run: &Path, folder: &Folder) -> Option<String> {
-        let key = (raw.to_owned(), folder.files[raw].stamp);
-        if self.noted.contains(&key) {
-            return None;
-        }
-        let note = self.note_for(raw);
-        let source = match fs::read_to_string(&note) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            Err(error) => return Some(format!("cannot read {}: {error}", note.display())),
-            Ok(source) => source,
-        };
-        // SCIEX writes both for one run.
-        let twins = ["wiff", "wiff2"].map(|ending| raw.with_extension(ending));
-        let twins = twins.iter().filter(|_| twins.contains(&key.0));
-        let mut stamps = twins.filter_map(|it| Some(folder.files.get(it)?.stamp)).chain([key.1]);
-        if stamps.any(|stamp| stamp.length_and_time() == source) {
-            self.noted.insert(key);
-            return None;
-        }
-        Some(format!(
-            "{} was made from another file of this name, or before this one changed. If this is \
-             another run, rename it or name another --output. To convert it anew, delete that run \
-             and its tables. If it is the same, delete {}",
-            run.display(),
-            note.display()
-        ))
     }
 
     fn command(&self, tool: Tool) -> Option<&str> {
@@ -166,15 +137,10 @@ impl Tools {
         if let Some(objection) = &job.objection {
             bail!("{}", client::printable(objection));
         }
-        let scratch = self.output.join(format!("{FILE_PREFIX}{lab}.unfinished"));
-        // An interrupted command may have left it.
-        let _ = fs::remove_dir_all(&scratch);
-        fs::create_dir(&scratch).with_context(|| {
+        let scratch = Scratch::new(&self.output, lab).with_context(|| {
             format!("cannot write to {}; name another folder with --output", self.output.display())
         })?;
-        let made = self.run_in(&scratch, job, folder);
-        let _ = fs::remove_dir_all(&scratch);
-        made
+        self.run_in(&scratch.for_command(), job, folder)
     }
 
     fn run_in(&self, scratch: &Path, job: &Job, folder: &Folder) -> anyhow::Result<Vec<PathBuf>> {
@@ -182,6 +148,7 @@ impl Tools {
         let (input, output) = (std::path::absolute(&job.input)?, std::path::absolute(scratch)?);
         let command = self.command(job.tool).expect("it has a job");
         execute(command, [input.into(), output.into(), run.clone()])?;
+        let note = (job.tool == Tool::Convert).then(|| Note::of(&job.input)).transpose()?;
         ensure!(folder.stamp_of(&job.input) == job.stamp, "the file has changed meanwhile");
 
         let is_wanted = |path: &PathBuf| match job.tool {
@@ -203,11 +170,7 @@ impl Tools {
         let keep = |file: &PathBuf| {
             let target = self.output.join(name_for(file, &run, job.tool));
             ensure!(target.symlink_metadata().is_err(), "{} is there already", target.display());
-            if job.tool == Tool::Convert {
-                let mut note = File::create(self.note_for(&job.input))?;
-                note.write_all(job.stamp.length_and_time().as_bytes())?;
-                note.sync_all()?;
-            }
+            note.iter().try_for_each(|note| self.notes.write(&job.input, note))?;
             // A file that a power cut has shortened would pass for a whole one.
             File::open(file)?.sync_all().and_then(|()| fs::rename(file, &target))?;
             Ok(target)
@@ -238,14 +201,14 @@ fn is_named_like_a_run(path: &Path) -> bool {
     is_named_like_spectra(path) && RUN_ENDINGS.iter().any(|it| plain_name(path).ends_with(it))
 }
 
-/// Whether it is a library, as far as its first entry shows.
+/// Whether it is a library. That may begin with decoys, or with spectra that have no peptide.
 fn names_peptides(path: &Path) -> bool {
     let rules = formats::PeptideRules { keeps_unidentified: true, ..Default::default() };
     let items = formats::open(path).and_then(|file| formats::read_library(file, ""));
     let is_mgf = plain_name(path).ends_with(".mgf");
     is_mgf
         && items.is_ok_and(|items| {
-            matches!(items.with_rules(rules).flatten().next(), Some(LibraryItem::Entry(_)))
+            items.with_rules(rules).flatten().any(|it| matches!(it, LibraryItem::Entry(_)))
         })
 }
 
@@ -264,4 +227,24 @@ fn name_for(made: &Path, run: &OsString, tool: Tool) -> OsString {
     let mut whole = run.clone();
     whole.push(format!(".{rest}"));
     whole
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_library_is_known_whatever_its_first_entry_is() {
+        let (place, entry) = (tempfile::tempdir().unwrap(), |fields| {
+            format!("BEGIN IONS\nPEPMASS=235.634\nCHARGE=2+\n{fields}200.1 5\nEND IONS\n")
+        });
+        let is_library = |first, last| {
+            fs::write(place.path().join("a.mgf"), entry(first) + &entry(last)).unwrap();
+            names_peptides(&place.path().join("a.mgf"))
+        };
+        assert!(
+            is_library("SEQ=KPEP\nPROTEIN=rev_P1\n", "SEQ=PEPK\n") && is_library("", "SEQ=PEPK\n")
+        );
+        assert!(!is_library("", ""));
+    }
 }

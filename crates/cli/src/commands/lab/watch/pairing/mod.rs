@@ -1,5 +1,8 @@
 //! Which identifications belong to which run, and why the other files are left.
 
+#[cfg(test)]
+mod tests;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -46,7 +49,16 @@ impl Candidate {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
     Deposit(Candidate),
-    Leave { file: PathBuf, stamp: Stamp, reason: String },
+    Leave { file: PathBuf, stamp: Stamp, reason: String, fate: Fate },
+}
+
+/// Of a file that is left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fate {
+    /// Nothing is known to be amiss.
+    Unused,
+    Failed,
+    Held,
 }
 
 /// Every settled file is in a step, unless its run is deposited or waits for a growing file.
@@ -63,11 +75,16 @@ pub fn plan(
     let awaited_table = is_prefiltered.then(|| awaited_table(files)).flatten();
     let mut plan =
         Plan { files, is_prefiltered, keeps_unidentified, awaited_table, steps: Vec::new() };
+    let mut faulty_tables = Vec::new();
     for (path, file) in files {
         match &file.content {
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
             Content::Spectra(_) => plan.deposit(path, None),
             Content::Other(reason) => plan.leave(path, reason.clone()),
+            Content::Faulty(reason) if is_named_like_a_table(path) => {
+                faulty_tables.push((path, reason))
+            }
+            Content::Faulty(reason) => plan.leave_as(Fate::Failed, path, reason.clone()),
             Content::Unsettled | Content::Unreadable(_) => {
                 if let Content::Unreadable(reason) = &file.content {
                     plan.leave(path, reason.clone());
@@ -94,6 +111,16 @@ pub fn plan(
             }
         }
     }
+    // An engine also writes tables that are of no use here. Such a fault matters if a run lacks its table.
+    let is_mgf = |run: &Run| run.spectra.iter().all(|it| it.1 == Format::Mgf);
+    let awaits_table = |run: &Run| run.tables.is_empty() && !keeps_unidentified && !is_mgf(run);
+    for (table, reason) in faulty_tables {
+        let is_missed = match run_in_name(table, &runs) {
+            Some(name) => runs[&name].tables.is_empty(),
+            None => runs.values().any(awaits_table),
+        };
+        plan.leave_as(if is_missed { Fate::Failed } else { Fate::Unused }, table, reason.clone());
+    }
     let mut spare = BTreeMap::new();
     for (name, run) in runs.into_iter().filter(|(_, run)| !run.waits) {
         spare.extend(plan.add_run(run, sources.get(&name)));
@@ -104,6 +131,11 @@ pub fn plan(
         }
     }
     plan.steps
+}
+
+/// How many of its files are left with this fate.
+pub fn count(plan: &[Step], wanted: Fate) -> usize {
+    plan.iter().filter(|step| matches!(step, Step::Leave { fate, .. } if *fate == wanted)).count()
 }
 
 fn runs_without_tables(files: &BTreeMap<PathBuf, File>) -> BTreeMap<String, Run<'_>> {
@@ -137,11 +169,11 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Why none of its files can be chosen.
-    fn obstacle(&self, plan: &Plan<'_>, used_table: Option<&Path>) -> Option<String> {
+    fn obstacle(&self, plan: &Plan<'_>, used_table: Option<&Path>) -> Option<(Fate, String)> {
         if let Some(other) = self.unreadable {
-            return Some(format!(
-                "its run waits until {} can be read, or is removed",
-                other.display()
+            return Some((
+                Fate::Unused,
+                format!("its run waits until {} can be read, or is removed", other.display()),
             ));
         }
         if !plan.is_prefiltered || self.tables.iter().any(|&(path, _)| Some(path) == used_table) {
@@ -152,19 +184,25 @@ impl Run<'_> {
         let mut tables = self.tables.iter().filter(|(_, it)| !has_only_decoys(it));
         let (one, first) = tables.next()?;
         let Some((other, second)) = tables.find(|(_, it)| it.passing != first.passing) else {
-            return Some(format!(
-                "its run waits until {} has settled and been read, or is removed, since that may \
+            return Some((
+                Fate::Unused,
+                format!(
+                    "its run waits until {} has settled and been read, or is removed, since that may \
                  have its accepted matches",
-                plan.awaited_table?.display()
+                    plan.awaited_table?.display()
+                ),
             ));
         };
-        Some(format!(
-            "its run is held, since {} has {} matches and {} has {}, and --prefiltered does not say \
+        Some((
+            Fate::Held,
+            format!(
+                "its run is held, since {} has {} matches and {} has {}, and --prefiltered does not say \
              which are the accepted ones. Leave only that table in the folder",
-            one.display(),
-            first.passing,
-            other.display(),
-            second.passing
+                one.display(),
+                first.passing,
+                other.display(),
+                second.passing
+            ),
         ))
     }
 }
@@ -234,8 +272,8 @@ impl Plan<'_> {
     ) -> Vec<(&'a Path, String)> {
         let used_spectra = source.map(|source| &*source.spectra);
         let used_table = source.and_then(|source| source.identifications.as_deref());
-        if let Some(reason) = run.obstacle(self, used_table) {
-            run.spectra.iter().for_each(|&(path, _)| self.leave(path, reason.clone()));
+        if let Some((fate, reason)) = run.obstacle(self, used_table) {
+            run.spectra.iter().for_each(|&(path, _)| self.leave_as(fate, path, reason.clone()));
             return run.tables.iter().map(|&(path, _)| (path, reason.clone())).collect();
         }
         run.spectra.sort_by_key(|&(path, format)| {
@@ -278,196 +316,16 @@ impl Plan<'_> {
     }
 
     fn leave(&mut self, file: &Path, reason: String) {
+        self.leave_as(Fate::Unused, file, reason);
+    }
+
+    fn leave_as(&mut self, fate: Fate, file: &Path, reason: String) {
         let stamp = self.files[file].stamp;
-        self.steps.push(Step::Leave { file: file.to_owned(), stamp, reason });
+        self.steps.push(Step::Leave { file: file.to_owned(), stamp, reason, fate });
     }
 
     fn uses(&self, table: &Path) -> bool {
         let has_table = |it: &Candidate| it.identifications.as_deref() == Some(table);
         self.steps.iter().any(|step| matches!(step, Step::Deposit(it) if has_table(it)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::{Duration, Instant};
-
-    use super::super::folder::Folder;
-    use super::*;
-
-    const MZML: &str = "<mzML></mzML>";
-    const PLAIN: &str = "scan\tpeptide\tq\n7\tPEPK\t0\n";
-    const SAGE: &str =
-        "filename\tscannr\tpeptide\tspectrum_q\nx.mzML\t7\tPEPK\t0\ny.mzML\t7\tPEPK\t0\n";
-
-    fn plan_of(files: &[(&str, &str)], sources: &HashMap<String, Candidate>) -> Vec<String> {
-        plan_with(Some(0.01), files, sources)
-    }
-
-    fn plan_with(
-        max_q: Option<f64>,
-        files: &[(&str, &str)],
-        sources: &HashMap<String, Candidate>,
-    ) -> Vec<String> {
-        let place = tempfile::tempdir().unwrap();
-        files
-            .iter()
-            .for_each(|(name, text)| std::fs::write(place.path().join(name), text).unwrap());
-        let mut folder = Folder::new(Duration::ZERO, max_q);
-        folder.look(place.path(), Instant::now()).unwrap();
-        let rules = folder.rules().clone();
-        let by_name =
-            folder.files.into_iter().map(|(path, file)| (path.file_name().unwrap().into(), file));
-        let describe = |step| match step {
-            Step::Deposit(Candidate { spectra, identifications, .. }) => {
-                format!("{} + {}", spectra.display(), identifications.unwrap_or_default().display())
-            }
-            Step::Leave { file, .. } => format!("leave {}", file.display()),
-        };
-        let mut steps =
-            Vec::from_iter(plan(&by_name.collect(), sources, &rules).into_iter().map(describe));
-        steps.sort();
-        steps
-    }
-
-    #[test]
-    fn runs_find_their_tables_by_content_or_by_name_and_every_other_file_is_named() {
-        let files = [
-            ("X.mzML", MZML),
-            ("X.mgf", "BEGIN IONS\n"),
-            ("y.mzXML", "<mzXML></mzXML>"),
-            ("results.sage.tsv", SAGE),
-            ("lfq.tsv", "peptide\tintensity\n"),
-            ("a.MSP", "Name: PEPK/2\n"),
-            ("b.mzML", MZML),
-            ("b.percolator.target.psms.txt", PLAIN),
-            ("b.percolator.decoy.psms.txt", "scan\tpeptide\tq\tprotein\n7\tKPEP\t0\trev_P\n"),
-            ("c.mzML", MZML),
-            ("c_2.tsv", PLAIN),
-            (".d.mgf", "BEGIN IONS\n"),
-            ("e.mgf.part", "BEGIN IONS\n"),
-        ];
-        let expected = [
-            "X.mzML + results.sage.tsv",
-            "a.MSP + ",
-            "b.mzML + b.percolator.target.psms.txt",
-            "leave .d.mgf",
-            "leave X.mgf",
-            "leave b.percolator.decoy.psms.txt",
-            "leave c.mzML",
-            "leave c_2.tsv",
-            "leave e.mgf.part",
-            "leave lfq.tsv",
-            "y.mzXML + results.sage.tsv",
-        ];
-        assert_eq!(plan_of(&files, &HashMap::new()), expected);
-    }
-
-    #[test]
-    fn a_run_waits_until_its_other_formats_have_settled() {
-        let (place, start) = (tempfile::tempdir().unwrap(), Instant::now());
-        let mut folder = Folder::new(Duration::from_secs(10), Some(0.01));
-        let mut steps_at = |second, files: &[(&str, &str)]| {
-            for (name, text) in files {
-                std::fs::write(place.path().join(name), text).unwrap();
-            }
-            folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
-            plan(&folder.files, &HashMap::new(), folder.rules()).len()
-        };
-        steps_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
-        assert_eq!([steps_at(10, &[("x.mgf", "BEGIN IONS\n")]), steps_at(20, &[])], [0, 2]);
-    }
-
-    #[test]
-    fn a_run_waits_until_its_other_formats_can_be_read() {
-        let place = tempfile::tempdir().unwrap();
-        std::fs::write(place.path().join("x.mzML"), MZML).unwrap();
-        std::fs::write(place.path().join("x.tsv"), PLAIN).unwrap();
-        std::os::unix::fs::symlink("on a share that is away", place.path().join("x.mgf")).unwrap();
-        let mut folder = Folder::new(Duration::ZERO, Some(0.01));
-        folder.look(place.path(), Instant::now()).unwrap();
-        let steps = plan(&folder.files, &HashMap::new(), folder.rules());
-        assert!(matches!(steps[..], [Step::Leave { .. }, Step::Leave { .. }, Step::Leave { .. }]));
-    }
-
-    #[test]
-    fn a_name_may_have_a_capital_beyond_ascii() {
-        let files = [("Ölprobe.mzML", MZML), ("Ölprobe.tsv", PLAIN)];
-        assert_eq!(plan_of(&files, &HashMap::new()), ["Ölprobe.mzML + Ölprobe.tsv"]);
-    }
-
-    #[test]
-    fn a_run_that_was_deposited_keeps_its_table_when_another_arrives() {
-        let files = [("x.mzML", MZML), ("x.tsv", PLAIN), ("results.sage.tsv", SAGE)];
-        assert_eq!(plan_of(&files, &HashMap::new()), ["leave x.tsv", "x.mzML + results.sage.tsv"]);
-        let source = Candidate {
-            spectra: "x.mzML".into(),
-            identifications: Some("x.tsv".into()),
-            stamps: Vec::new(),
-            contents: Vec::new(),
-        };
-        let sources = HashMap::from([("x".to_owned(), source)]);
-        assert_eq!(plan_of(&files, &sources), ["leave results.sage.tsv", "x.mzML + x.tsv"]);
-        assert!(plan_of(&files[..1], &sources).is_empty());
-    }
-
-    #[test]
-    fn a_table_finds_a_run_whose_file_has_a_latin_1_name() {
-        use std::os::unix::ffi::OsStrExt;
-
-        let place = tempfile::tempdir().unwrap();
-        let run = place.path().join(std::ffi::OsStr::from_bytes(b"1\xb5g.mzML"));
-        std::fs::write(&run, MZML).unwrap();
-        std::fs::write(place.path().join("all.tsv"), SAGE.replace("x.", "1µg.")).unwrap();
-        let mut folder = Folder::new(Duration::ZERO, Some(0.01));
-        folder.look(place.path(), Instant::now()).unwrap();
-        let steps = plan(&folder.files, &HashMap::new(), folder.rules());
-        assert!(matches!(&steps[..], [Step::Deposit(it)] if it.spectra == run), "{steps:?}");
-    }
-
-    #[test]
-    fn without_a_cut_a_run_is_held_while_its_tables_disagree() {
-        let raw = format!("{PLAIN}8\tKPEP\t0.9\n");
-        let mut files = [("x.mzML", MZML), ("x.tsv", PLAIN), ("x.txt", &*raw)];
-        let none = HashMap::new();
-        assert_eq!(plan_with(None, &files, &none), ["leave x.mzML", "leave x.tsv", "leave x.txt"]);
-        assert_eq!(plan_with(None, &files[..2], &none), ["x.mzML + x.tsv"]);
-        let source = Candidate {
-            spectra: "x.mzML".into(),
-            identifications: Some("x.tsv".into()),
-            stamps: Vec::new(),
-            contents: Vec::new(),
-        };
-        let sources = HashMap::from([("x".to_owned(), source)]);
-        assert_eq!(plan_with(None, &files, &sources), ["leave x.txt", "x.mzML + x.tsv"]);
-        // A filtered table may accept nothing (X50).
-        files[2].1 = "scan\tpeptide\tq\n";
-        assert!(plan_with(None, &files, &none).iter().all(|step| step.starts_with("leave")));
-        for harmless in [PLAIN, "scan\tpeptide\tq\tprotein\n7\tKPEP\t0\trev_P\n"] {
-            files[2].1 = harmless;
-            assert_eq!(plan_with(None, &files, &none), ["leave x.txt", "x.mzML + x.tsv"]);
-        }
-    }
-
-    #[test]
-    fn without_a_cut_a_run_waits_for_a_table_that_may_be_its_own() {
-        for (late, is_prefiltered, waits) in
-            [("psm.tsv", true, true), ("psm.tsv", false, false), ("y.tsv", true, false)]
-        {
-            let (place, start) = (tempfile::tempdir().unwrap(), Instant::now());
-            let mut folder =
-                Folder::new(Duration::from_secs(10), (!is_prefiltered).then_some(0.01));
-            let mut deposits_at = |second, files: &[(&str, &str)]| {
-                for (name, text) in files {
-                    std::fs::write(place.path().join(name), text).unwrap();
-                }
-                folder.look(place.path(), start + Duration::from_secs(second)).unwrap();
-                let steps = plan(&folder.files, &HashMap::new(), folder.rules());
-                steps.iter().any(|step| matches!(step, Step::Deposit(_)))
-            };
-            deposits_at(0, &[("x.mzML", MZML), ("x.tsv", PLAIN)]);
-            assert_eq!(deposits_at(10, &[(late, PLAIN), ("y.mzML", MZML)]), !waits, "{late}");
-            assert!(deposits_at(20, &[]));
-        }
     }
 }
