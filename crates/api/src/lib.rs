@@ -35,9 +35,9 @@ pub use budget::Budgets;
 pub use contexts::{ContextFields, DepositContexts, add_contexts, parse_filter};
 pub use deposit::{
     AcceptedLoss, AdoptedFiles, CONTEXT_VERSION, CONVERTED_FROM, ContextRecord, Departure,
-    DepositList, DepositReceipt, DepositRecord, FileWithdrawal, MAX_MARKS, NOT_INHERITED,
-    PresentContext, Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines, UNTRACED,
-    UPLOAD, USIS, Withdrawal,
+    DepositList, DepositReceipt, DepositRecord, FileWithdrawal, FilesToAdopt, MAX_MARKS,
+    NOT_INHERITED, PresentContext, Removals, SEEN, SetAsideFile, SettledDeposit, StoppedMachines,
+    UNTRACED, UPLOAD, USIS, Withdrawal,
 };
 pub use digest::{Digest, DigestRequest, DigestedPeptide, DigestedProtein};
 pub use entry::EntryRecord;

@@ -303,10 +303,12 @@ fn settle() {}
     ("replace" = Option<String>, Query, description = "The numbers of deposits that the files may replace and withdraw, with commas between them."),
     ("beside" = Option<String>, Query, description = "The numbers of live deposits whose spectra the files may have too, with commas between them. 0 stands for the other files."),
     ("accept_loss" = Option<bool>, Query, description = "Go on without what the lab has lost, once the files have mended what they can."),
-), responses(
+    ("SpectraMesh-Seen" = Option<String>, Header, description = "As for an upload."),
+), request_body(content = Option<crate::FilesToAdopt>, description = "Without it, all that are set aside when the request arrives."), responses(
     (status = 200, description = "The files have numbers, and are searched within seconds.", body = crate::AdoptedFiles),
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
     (status = 409, description = "The next numbers are kept for lost deposits. The files are numbered once that loss is accepted. Or a file has spectra of another deposit or would replace a deposit, and none is numbered.", body = Problem, content_type = "application/problem+json"),
+    (status = 428, description = "A late copy of this request could undo a later change, so send SpectraMesh-Seen.", body = Problem, content_type = "application/problem+json"),
     (status = 503, description = "Not finished; send it again.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn adopt() {}

@@ -96,14 +96,14 @@ impl DirectoryClient {
         self.change_lab(LabChange::RecordSince(basis, deposit)).await
     }
 
-    /// Likewise, if the `condition` holds. It needs level 17.
+    /// Likewise, if the `condition` holds. It needs level 17, and a `proviso` needs 18.
     pub async fn commit_deposit(
         &self,
         basis: RecordBasis,
-        condition: crate::CommitCondition,
+        (condition, proviso): (crate::CommitCondition, crate::Proviso),
         deposit: NewDeposit,
     ) -> Result<u32, DirectoryError> {
-        self.change_lab(LabChange::Commit(basis, condition, deposit)).await
+        self.change_lab(LabChange::commit(basis, condition, proviso, deposit)).await
     }
 
     /// When this returns, no request that the lab's nodes sent before can still get a new number.

@@ -76,8 +76,8 @@ pub use sealed_context::{ContextVersion, MAX_SEALED_CONTEXT};
 pub use seen_histories::{SeenHistories, Withheld};
 pub use state::researchers::{MAX_ENTRANTS, check_entrants, misspelt};
 pub use state::{
-    Amendment, Command, CommitCondition, Comparison, LINK_STEM, LabChange, RecordBasis, State,
-    VOLUME, check_name, closing_of, replacement_link,
+    Amendment, Command, CommitCondition, Compared, Comparison, LINK_STEM, LabChange, Proviso,
+    RecordBasis, State, VOLUME, check_name, closing_of, replacement_link,
 };
 pub use vitals::{Cause, Ending, LabFigures, OwnLab, Symptom, Vitals, unix_time};
 pub use witness::Witness;

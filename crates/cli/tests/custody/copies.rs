@@ -107,7 +107,7 @@ async fn no_scan_of_a_withdrawn_deposit_comes_back_unless_it_is_revived_or_repla
         assert!(post(&curator, &copy, answer).await.is_err(), "{answer}");
     }
     assert_eq!(post(&curator, &file(2), "").await, Ok(2));
-    assert_eq!(curator.post("replace=1", copy.clone()).await.unwrap().status, 428);
+    assert_eq!(curator.decide("replace=1", copy.clone()).await, 428);
     assert_eq!(post(&curator.having_looked().await, &copy, "&replace=1").await, Ok(3));
     for answer in ["&revive=1", "&revive=1", ""] {
         assert_eq!(post(&curator, &file(1), answer).await, Ok(4));
@@ -376,6 +376,12 @@ async fn an_adoption_brings_no_withdrawn_scan_back_unless_it_is_revived() {
     assert!(said.contains(&named) && said.contains("--revive 1 "), "{output:?}");
     let list = curator.list().await;
     assert_eq!((list.deposits.len(), list.set_aside.len()), (1, 2));
+
+    let seen = curator.client().removals().await.unwrap().as_seen();
+    curator.client().withdraw(1, Some(&digest)).await.unwrap();
+    for (header, status) in [(format!("{}: {seen}", api::SEEN), 409), ("Accept: */*".into(), 428)] {
+        assert_eq!(curator.status_with("POST /v1/adoptions?revive=1", &header, b"").await, status);
+    }
 
     let output = curator.command("lab settle --adopt --revive 1").output().await.unwrap();
     assert!(output.status.success(), "{output:?}");

@@ -88,6 +88,15 @@ impl Curator {
         }
     }
 
+    /// Sends an upload until the lab decides, and returns the status.
+    pub async fn decide(&self, query: &str, bytes: Vec<u8>) -> u16 {
+        eventually(async || match self.post(query, bytes.clone()).await {
+            Ok(reply) if reply.status != 503 => Ok(reply.status),
+            outcome => Err(format!("{outcome:?}")),
+        })
+        .await
+    }
+
     /// Its uploads say that it has seen the lab as that is now.
     pub async fn having_looked(&self) -> Curator {
         Curator { seen: Some(self.client().removals().await.unwrap()), ..self.clone() }

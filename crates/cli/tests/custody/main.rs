@@ -10,6 +10,7 @@ mod hashes;
 mod hostile;
 mod index;
 mod lab;
+mod late_changes;
 mod naming;
 mod old_deposits;
 mod racing_copies;

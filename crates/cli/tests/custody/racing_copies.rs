@@ -120,7 +120,7 @@ async fn a_replacement_under_way_is_called_off_by_keeping_its_deposit() {
     replacing.read_exact(&mut status).await.unwrap();
     assert!(status.ends_with(b"409") || status.ends_with(b"503"));
     assert_eq!(first.list().await.deposits.len(), 1);
-    assert_eq!(first.post(query, longer.clone()).await.unwrap().status, 428);
+    assert_eq!(first.decide(query, longer.clone()).await, 428);
     assert_eq!(first.having_looked().await.save(query, longer).await.replaced, Some(1));
     let deposits = first.list().await.deposits;
     assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.withdrawn)), [true, false]);

@@ -357,7 +357,7 @@ async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got
         "{refusal:?}"
     );
     assert_eq!(curator.post("name=1.mgf", file(1)).await.unwrap().status, 409);
-    assert_eq!(curator.post("name=1.mgf&revive=0", file(1)).await.unwrap().status, 428);
+    assert_eq!(curator.decide("name=1.mgf&revive=0", file(1)).await, 428);
     assert_eq!(curator.having_looked().await.save("name=1.mgf&revive=0", file(1)).await.deposit, 2);
     assert!(succeeds(&lab, &withdraw));
     let list = curator.list().await.deposits;

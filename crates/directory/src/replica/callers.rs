@@ -28,6 +28,7 @@ impl Core {
                 | LabChange::RecordAfter(..)
                 | LabChange::RecordSince(..)
                 | LabChange::Commit(..)
+                | LabChange::CommitProvided(..)
                 | LabChange::Start
                 | LabChange::Publish(_),
             ) => self.require_current().await?,

@@ -23,6 +23,32 @@ pub struct CommitCondition {
     pub records: Option<u32>,
 }
 
+/// What a commit asks beyond its [`CommitCondition`]. Logs hold this type. Since level 18.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proviso {
+    /// The links to the deposits whose scans it revives. A further withdrawal closes them.
+    pub open: Vec<ShortDigest>,
+    /// It stands in for the count of retired deposits, so that unrelated withdrawals outdate nothing.
+    pub compared: Option<Compared>,
+}
+
+/// The upload was compared with the deposits up to `count`, and has nothing in common with any but
+/// the `alike`. Neither those nor a later one may be retired.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compared {
+    pub count: u32,
+    pub alike: Vec<u32>,
+}
+
+impl Proviso {
+    /// Of each list.
+    pub const MOST: usize = 1024;
+
+    pub(super) fn longest_list(&self) -> usize {
+        self.open.len().max(self.compared.as_ref().map_or(0, |it| it.alike.len()))
+    }
+}
+
 /// What a replacement has in [`replaces`](spectra::Provenance::replaces). It names the replaced
 /// deposit by a hash, since clients can choose digests that begin alike. Its last two bytes count how
 /// often that deposit's replacements had been called off, and have their first bit set if it was gone.
@@ -48,7 +74,7 @@ impl State {
     pub(super) fn commit(
         &mut self,
         id: LabId,
-        condition: CommitCondition,
+        (condition, proviso): (CommitCondition, Proviso),
         deposit: NewDeposit,
     ) -> Outcome {
         let lab = &self.labs[&id];
@@ -59,7 +85,15 @@ impl State {
             return Err(DirectoryError::CalledOff);
         }
         let latest = self.last_commits.get(&id).map_or(0, |&it| it.min(lab.count()));
-        if condition.retired as usize != lab.retired.len()
+        let has_removed = match &proviso.compared {
+            Some(Compared { count, alike }) => {
+                lab.retired_set.last().is_some_and(|it| it > count)
+                    || alike.iter().any(|it| lab.retired_set.contains(it))
+            }
+            None => condition.retired as usize != lab.retired.len(),
+        };
+        if has_removed
+            || proviso.open.iter().any(|it| self.bars(id, &closing_of(it)))
             || condition.records.is_some_and(|seen| seen < latest)
         {
             return Err(DirectoryError::Outdated);
@@ -217,6 +251,27 @@ mod tests {
         change(state, LabChange::Restore(lost, 0)).unwrap();
         assert_eq!(commit(state, 1, Some(1), file(2, None)), Err(DirectoryError::Outdated));
         assert_eq!(commit(state, 1, Some(2), file(2, None)), Ok(3));
+    }
+
+    #[test]
+    fn a_proviso_needs_its_links_open_and_minds_only_the_deposits_that_it_may_repeat() {
+        let with = |state: &mut State, open: &[ShortDigest], count, alike: &[u32], byte| {
+            let compared = Some(Compared { count, alike: alike.to_vec() });
+            let proviso = Proviso { open: open.to_vec(), compared };
+            let (basis, condition) = Default::default();
+            change(state, LabChange::commit(basis, condition, proviso, file(byte, None)))
+        };
+        let refusal = with(&mut at_level(Level::THIRD), &[], 1, &[], 2);
+        assert!(matches!(refusal, Err(DirectoryError::Invalid(_))));
+
+        let state = &mut at_level(Level::FOURTH);
+        let [closed, open] = [0, 1].map(|it| replacement_link(&[1; 32], it));
+        retire(state, 1).unwrap();
+        change(state, LabChange::Bar(vec![closing_of(&closed)])).unwrap();
+        assert_eq!(with(state, &[], 1, &[1], 2), Err(DirectoryError::Outdated));
+        assert_eq!(with(state, &[], 0, &[], 2), Err(DirectoryError::Outdated));
+        assert_eq!(with(state, &[open, closed], 1, &[], 2), Err(DirectoryError::Outdated));
+        assert_eq!(with(state, &[open], 1, &[], 2), Ok(2));
     }
 
     #[test]

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use net::Level;
 use serde::{Deserialize, Serialize};
-use spectra::{Bins, LabId};
+use spectra::{Bins, LabId, ShortDigest};
 
 use super::rules::require;
-use super::{CommitCondition, MAX_BARS_AT_ONCE, Outcome, State, VOLUME};
+use super::{CommitCondition, MAX_BARS_AT_ONCE, Outcome, Proviso, State, VOLUME};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
 use crate::{
     DirectoryError, Era, MAX_SEALED_CONTEXT, MAX_SEALED_NAME, NewDeposit, Publication,
@@ -68,6 +68,8 @@ pub enum LabChange {
     Commit(RecordBasis, CommitCondition, NewDeposit),
     /// As `Restore`, unless one of the heirs is retired. Since level 17.
     TakeOver(Restoration, Publication),
+    /// As `Commit`, if the proviso holds. Since level 18.
+    CommitProvided(RecordBasis, CommitCondition, Box<Proviso>, NewDeposit),
 }
 
 impl Publication {
@@ -81,6 +83,19 @@ impl Publication {
 }
 
 impl LabChange {
+    /// It needs level 18 only if the proviso asks anything.
+    pub fn commit(
+        basis: RecordBasis,
+        condition: CommitCondition,
+        proviso: Proviso,
+        deposit: NewDeposit,
+    ) -> LabChange {
+        match proviso == Proviso::default() {
+            true => LabChange::Commit(basis, condition, deposit),
+            false => LabChange::CommitProvided(basis, condition, proviso.into(), deposit),
+        }
+    }
+
     pub fn validate(&self) -> Result<(), DirectoryError> {
         let check_name = |name: &SealedName| {
             let (name, context) = name.parts();
@@ -93,10 +108,14 @@ impl LabChange {
             LabChange::RecordAndPublish(_) | LabChange::RestoreAndPublish(_) => {
                 Err(DirectoryError::Forbidden("publish a number that the lab has not saved".into()))
             }
+            LabChange::CommitProvided(_, _, it, _) if it.longest_list() > Proviso::MOST => {
+                require(false, "too many deposits in one proviso")
+            }
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
-            | LabChange::Commit(.., deposit) => check(deposit),
+            | LabChange::Commit(.., deposit)
+            | LabChange::CommitProvided(.., deposit) => check(deposit),
             LabChange::TakeOver(_, it) if it.heirs.len() > MAX_RETIREMENTS_AT_ONCE => {
                 require(false, "too many replacements in one call")
             }
@@ -131,9 +150,15 @@ impl LabChange {
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
             | LabChange::Commit(.., deposit)
+            | LabChange::CommitProvided(.., deposit)
             | LabChange::RecordAndPublish(deposit) => {
                 let context = deposit.name.0.len() - deposit.name.parts().0.len();
-                deposit.bins.size_in_use() + context
+                let listed = match self {
+                    LabChange::CommitProvided(_, _, it, _) => it.longest_list(),
+                    _ => 0,
+                };
+                let proviso = listed * (size_of::<ShortDigest>() + LONGEST_NUMBER_BYTES);
+                deposit.bins.size_in_use() + context + proviso
             }
             LabChange::Restore(restoration, _)
             | LabChange::TakeOver(restoration, _)
@@ -167,6 +192,7 @@ impl LabChange {
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit)
             | LabChange::Commit(.., deposit)
+            | LabChange::CommitProvided(.., deposit)
             | LabChange::RecordAndPublish(deposit) => {
                 vec![(&deposit.digest, &mut deposit.name)]
             }
@@ -203,12 +229,19 @@ impl State {
                 *starts = starts.wrapping_add(1);
             }
             // As after a restart of the directory, a sender that still runs reads and asks again.
-            LabChange::RecordSince(basis, _) | LabChange::Commit(basis, ..)
+            LabChange::RecordSince(basis, _)
+            | LabChange::Commit(basis, ..)
+            | LabChange::CommitProvided(basis, ..)
                 if basis.starts != self.starts_of(id) =>
             {
                 return Err(DirectoryError::NewEra);
             }
-            LabChange::Commit(_, condition, deposit) => return self.commit(id, condition, deposit),
+            LabChange::Commit(_, condition, deposit) => {
+                return self.commit(id, (condition, Proviso::default()), deposit);
+            }
+            LabChange::CommitProvided(_, condition, proviso, deposit) => {
+                return self.commit(id, (condition, *proviso), deposit);
+            }
             LabChange::Record(deposit)
             | LabChange::RecordAfter(_, deposit)
             | LabChange::RecordSince(_, deposit) => {

@@ -11,6 +11,11 @@ impl Command {
     fn level(&self) -> u16 {
         match self {
             Command::ForLab { change: LabChange::Bar(_), .. } => Level::SECOND,
+            Command::ForLab { change: LabChange::CommitProvided(..), .. }
+            | Command::ChangeRecords {
+                change: RecordsChange::ByLab(_, LabChange::CommitProvided(..)),
+                ..
+            } => Level::FOURTH,
             Command::ForLab { change: LabChange::Commit(..) | LabChange::TakeOver(..), .. }
             | Command::ChangeRecords {
                 change: RecordsChange::ByLab(_, LabChange::Commit(..) | LabChange::TakeOver(..)),

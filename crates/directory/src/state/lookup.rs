@@ -133,7 +133,8 @@ impl State {
                 }
                 LabChange::RecordAfter(checked, new)
                 | LabChange::RecordSince(RecordBasis { checked, .. }, new)
-                | LabChange::Commit(RecordBasis { checked, .. }, _, new) => {
+                | LabChange::Commit(RecordBasis { checked, .. }, _, new)
+                | LabChange::CommitProvided(RecordBasis { checked, .. }, .., new) => {
                     digests.push(new.digest);
                     first_unchecked = deposits.volumes_up_to(checked);
                 }

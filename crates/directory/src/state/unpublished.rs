@@ -39,6 +39,9 @@ impl State {
         let named = match change {
             LabChange::Publish(count) => *count,
             LabChange::Commit(_, condition, _) => condition.records.unwrap_or(0),
+            LabChange::CommitProvided(_, condition, proviso, _) => {
+                condition.records.max(proviso.compared.as_ref().map(|it| it.count)).unwrap_or(0)
+            }
             _ => 0,
         };
         named > self.labs.get(lab).map_or(0, |lab| lab.final_count())

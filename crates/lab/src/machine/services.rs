@@ -35,6 +35,8 @@ pub struct Services {
     pub mirror: ContextMirror,
     /// The highest that the mesh is known to have reached.
     pub level: u16,
+    /// A generator has filled its log. Its disk may have no room for those deposits' hashes.
+    pub is_prefilled: bool,
 }
 
 impl Services {
@@ -48,6 +50,11 @@ impl Services {
     /// Whether the directory takes a deposit on a condition.
     pub fn has_commits(&self) -> bool {
         self.level >= net::Level::THIRD
+    }
+
+    /// Whether it also takes a [`Proviso`](directory::Proviso).
+    pub fn has_provisos(&self) -> bool {
+        self.level >= net::Level::FOURTH
     }
 
     /// Has the ledger write what its readers understand. From level 17 this node cannot go back.

@@ -5,9 +5,11 @@
 //! neither searched nor numbered until it is sent again, or there is an order to adopt it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use library::Digest;
+use spectra::ShortDigest;
 
 use super::protocol::Action;
 use super::refusal::Refusal;
@@ -15,6 +17,21 @@ use super::turn::Turn;
 
 /// A record whose reply never came may commit for up to so long afterwards.
 pub const LATE_COMMITS_END: Duration = Duration::from_secs(15);
+
+/// The files that a curator was asked about.
+#[derive(Clone, Debug)]
+pub struct AdoptionOrder {
+    pub files: BTreeSet<Digest>,
+    pub terms: Arc<AdoptionTerms>,
+}
+
+/// How the lab stood at that time. An order may wait for days, and a later removal ends it.
+#[derive(Debug)]
+pub struct AdoptionTerms {
+    pub removals: u128,
+    /// See [`Proviso::open`](directory::Proviso::open).
+    pub open: Vec<ShortDigest>,
+}
 
 /// Each file is in one of the three lists.
 #[derive(Default)]
@@ -26,6 +43,8 @@ pub struct Unnumbered {
     set_aside: BTreeSet<Digest>,
     /// The [adopter](super::adopter) numbers these.
     to_adopt: BTreeSet<Digest>,
+    /// For those of them that a curator has ordered.
+    terms: BTreeMap<Digest, Arc<AdoptionTerms>>,
     /// Those of the set aside whose digests another upload needs.
     to_erase: BTreeSet<Digest>,
     /// The disk has been told to erase these, and may do so even if they are sent again meanwhile.
@@ -89,6 +108,7 @@ impl Unnumbered {
     /// Says whether it was there.
     pub fn remove(&mut self, digest: &Digest) -> bool {
         self.to_erase.remove(digest);
+        self.terms.remove(digest);
         self.outrun.remove(digest);
         self.awaited.remove(digest).is_some()
             || self.set_aside.remove(digest)
@@ -103,8 +123,15 @@ impl Unnumbered {
         }
     }
 
-    pub fn order_adoption(&mut self, digest: Digest) {
-        self.to_adopt.extend(self.set_aside.take(&digest));
+    pub fn order_adoption(&mut self, digest: Digest, terms: Option<Arc<AdoptionTerms>>) {
+        if self.set_aside.remove(&digest) {
+            self.to_adopt.insert(digest);
+            self.terms.extend(terms.map(|it| (digest, it)));
+        }
+    }
+
+    pub fn terms_of(&self, digest: &Digest) -> Option<&AdoptionTerms> {
+        self.terms.get(digest).map(|it| &**it)
     }
 
     /// Whether it is set aside, and no record of it can be on its way.

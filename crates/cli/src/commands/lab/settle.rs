@@ -89,7 +89,7 @@ fn print_adoption(api::AdoptedFiles { lab, left, .. }: api::AdoptedFiles) {
     match left {
         0 => println!("No file is set aside any more at this node of {lab}."),
         _ => println!(
-            "{left} files stay set aside, since they may replace no deposit of {lab} any more."
+            "{left} files stay set aside, since they came later or may replace no deposit of {lab} any more."
         ),
     }
     println!("`spectramesh lab deposits` shows the numbers.");

@@ -33,7 +33,7 @@ impl Discarding {
     ) -> Option<Result<(), Refusal>> {
         let (unnumbered, reconciler) =
             (&mut services.inventory.unnumbered, &mut services.reconciler);
-        if !unnumbered.contains(&self.digest) {
+        if !unnumbered.contains(&self.digest) && !unnumbered.erasing.contains(&self.digest) {
             return Some(Ok(()));
         }
         let is_at_rest = unnumbered.is_at_rest(&self.digest, turn);
