@@ -20,6 +20,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [readers-between-levels.md](readers-between-levels.md) | Correcting the readers with no new revision, and still restoring what 0.3.0 read |
 | [a-million-schedules.md](a-million-schedules.md) | The schedules of replacements send the real request. What they cost, and what they found |
 | [only-a-whole-replacement-takes-over.md](only-a-whole-replacement-takes-over.md) | A replacement that is lost or retired before it is published leaves the old deposit whole |
+| [named-and-seen.md](named-and-seen.md) | One rule for late replacements, revivals, corrections and adoptions, and a random test of it |
 | [one-entry-replaces.md](one-entry-replaces.md) | The record decides a replacement, and withdraws the old deposit as it is published. It replaces the entry below |
 | [lines.md](lines.md) | How a replacement finished by itself in 0.4.0 |
 | [dialects.md](dialects.md) | Each engine's table declared, and its matches held against their masses and ions |

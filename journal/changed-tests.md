@@ -948,3 +948,15 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | `test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named`, and the restore test | A claim is refused with the name of its address, which the directory now knows. The sync exits with 3 for the researchers of `up`, who have no address | The same refusals, and the warning is checked. No second reader yet |
 | The probe of Q13 | The contract now charges by bins. It demands a charge for each window that touches the bin, and none for the others | **Weaker** for windows between the bin's edge and the precursor, by decision. No second reader yet |
 | `only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so` (JN24) | Its uploads ask with `--keep-usi`, and a further one that does not must show no USI | Stricter. No second reader yet |
+
+These follow [the rule for changes](named-and-seen.md). Nobody else has checked them yet.
+
+| Test | Why it changed |
+|---|---|
+| `custody`: `rewritten.rs`, `old_deposits.rs`, `copies.rs`, `withdrawing.rs` and `racing_copies.rs` | Their `replace=known`, `revive=0`, and `replace=N` of a withdrawn or kept deposit now send `SpectraMesh-Seen`. Three also require 428 without it. One replacement answers `beside=3`, about which it is now asked. Every other assertion is the same |
+| `replacement_by_http_revives_a_withdrawn_run`, `second_replacement_leaves_the_first_reading`, `replacement_takes_a_stale_context`, `restore_changes_an_old_deposits_peptides`, `deposit_of_an_earlier_build_is_not_restored` and `half_done_replacements_are_upgraded` | A plain `replace=known` gets 428, so they give the number or the header. The same scenes and verdicts |
+| `later_disk_undoes_a_confirmed_correction` and `accepted_loss_lets_a_later_disk_undo_a_correction` | Their corrections send the version |
+| `a_reading_that_the_sender_has_not_seen_is_replaced_only_by_its_own_number` | It tested a field that is gone. The probes of G17, CO6 and CO9 and the random test hold the same rule |
+| The lab's simulation | It runs at level 18, and its uploads say what they have seen in place of a link. Its curator gives the same answers as before for a reading that was called off (TC7), which `recognise` now reports otherwise. The test of a keeping asks `refuse_unseen`, and also requires the refusal without the header |
+| `chaos` | Its `revive=0` sends the header |
+| The promise check's curators | A correction and a replacement first read the context's version. 412 and 428 are allowed only where another correction of that run, or the deposit's withdrawal, may have come between. A correction that was never sent, or got 412, may no longer take effect, which is stricter |

@@ -1,6 +1,6 @@
 # CL1: Two `lab watch --convert` on one folder deposit a run with another run's spectra, or half of its own
 
-It is open. Found in 0.5.0 by the tester of the clients.
+Found in 0.5.0 by the tester of the clients.
 
 ## How it shows, and why
 
@@ -11,9 +11,17 @@ It is open. Found in 0.5.0 by the tester of the clients.
   - If the second is stopped with Ctrl-C, the first takes its half-written file: 15 of 40 spectra get a receipt. The project's own `bruker_to_mgf.py` would leave such a file too, since it writes entry by entry and flushes as it ends.
   - In both cases the first watcher and every later `--once` print "0 have failed, and 0 are held", and exit with 0.
 - **Cause.** `Tools::run` in `crates/cli/src/commands/lab/watch/tools.rs` uses one fixed folder, `.spectramesh-watch-LAB.unfinished`, removes and remakes it before each job, and `run_in` takes whatever lies under that *path* once its own command has ended. `name_for` renames any run file to the job's name. The watcher takes no lock, unlike `follow` and `identify`. `--search` has the same folder, and a command that outlives a killed watcher writes into the next job's folder.
-- **A sound fix.** Give each job a folder with a name of its own, and clear only those whose owner is gone. Also lock the state as `follow` does, but do not rest on that alone, since shares may lack locks and a command can outlive its watcher. Move the result with a rename that does not replace.
-- **Probe.** `second_watcher_swaps_converted_runs.py`
+- **The tester proposed:** Give each job a folder with a name of its own, and clear only those whose owner is gone. Also lock the state as `follow` does, but do not rest on that alone, since shares may lack locks and a command can outlive its watcher. Move the result with a rename that does not replace.
+
+## Fix
+
+Each command gets a folder with a random name. A watcher holds a lock in its own, and removes another only if it can take that one's lock. A wrong removal could only fail a command.
+
+## Cost
+
+Two watchers may both convert one file, and the slower then reports that the run is there already. On a share without locks, the folders of killed watchers stay.
 
 ## Tests
 
-[`second_watcher_swaps_converted_runs`](../../checks/probes/watch/second_watcher_swaps_converted_runs.py) is expected to fail.
+- [`second_watcher_swaps_converted_runs`](../../checks/probes/watch/second_watcher_swaps_converted_runs.py)
+- `a_folder_is_never_shared_and_is_removed_only_once_its_watcher_is_gone` in `crates/cli/src/commands/lab/watch/scratch.rs`

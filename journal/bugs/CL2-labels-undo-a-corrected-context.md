@@ -1,6 +1,6 @@
 # CL2, US1, SU6: `lab watch --keep-unidentified` undoes a confirmed correction of a context, and shows removed fields again
 
-It is open. Found in 0.5.0 by the tester of the clients (CL2), and by a trial as a new user (US1), and by the tester of suspected losses (SU6).
+Found in 0.5.0 by the tester of the clients (CL2), and by a trial as a new user (US1), and by the tester of suspected losses (SU6).
 
 ## CL2, as the tester of the clients saw it
 
@@ -8,8 +8,7 @@ It is open. Found in 0.5.0 by the tester of the clients (CL2), and by a trial as
 - **It takes** plain use: `lab watch --keep-unidentified` with any context flag or `--sdrf`, a correction by `lab context` while the run has no labels, and then the run's table.
 - **What happens.** The watcher replaces the deposit unasked, and gives the replacement the flags that it was started with, before the correction. `origin=synthetic` is `clinical` again, the `disease` and `country` that the curator had removed are shown to every researcher again, and `--where origin=clinical` returns the standard. Nothing says that a correction was lost. The exception for "a replacement that is given a context" was written for a curator's own `--replace`; here nobody gave a command after the correction.
 - **Cause.** `Verdict::AddLabels` in `crates/cli/src/commands/lab/watch/sending.rs` sends `replace=known` with `prepared.context`, which `Selection::try_to_convert` (`crates/cli/src/depositor/mod.rs`) fills from the flags. A given context wins over the old deposit's.
-- **A sound fix.** Send an automatic replacement with no context (and no `Not-Inherited`) if the old deposit has ever had one, so that the lab's inheritance applies, also to a correction that comes during the upload.
-- **Probe.** `labels_undo_a_corrected_context.py`
+- **The tester proposed:** Send an automatic replacement with no context (and no `Not-Inherited`) if the old deposit has ever had one, so that the lab's inheritance applies, also to a correction that comes during the upload.
 
 ## US1, from a trial as a new user
 
@@ -27,9 +26,20 @@ It is open. Found in 0.5.0 by the tester of the clients (CL2), and by a trial as
 - **It takes** `lab watch --keep-unidentified` with a context, by flags or by `--sdrf`, and a correction between a run's deposit and its table. That gap lasts as long as the search, and may be days.
 - **What happens.** The curator removes a disease, with exit 0. The table comes, and the watcher replaces the deposit without asking. It sends its standing context as a new one, so hits show the disease again. The corrected context is erased with the old deposit. Nobody gave a command after the correction.
 - **Cause.** `Verdict::AddLabels` in `crates/cli/src/commands/lab/watch/sending.rs` sends the same `Prepared` as a first deposit, and a replacement that is given a context inherits none.
-- **Fix.** Send no context with `AddLabels`, so that the replacement inherits it. If the sheet's row has changed since the first deposit, send only the fields that changed.
-- **Probe.** `watch_undoes_a_correction_when_the_table_comes.py`, also with `sdrf`
+- **The tester proposed:** Send no context with `AddLabels`, so that the replacement inherits it. If the sheet's row has changed since the first deposit, send only the fields that changed.
+
+## Fix
+
+The lab gives a watcher's context only to a run that has never had one. It decides that as it makes the record, so a correction during the upload stands too.
+
+## Cost
+
+A row of the sheet that has changed since the run's first deposit needs `lab context`.
 
 ## Tests
 
-[`labels_undo_a_corrected_context`](../../checks/probes/watch/labels_undo_a_corrected_context.py), [`late_labels_undo_a_corrected_context`](../../checks/probes/watch/late_labels_undo_a_corrected_context.py) and [`watch_undoes_a_correction_when_the_table_comes`](../../checks/probes/watch/watch_undoes_a_correction_when_the_table_comes.py) are expected to fail.
+- [`labels_undo_a_corrected_context`](../../checks/probes/watch/labels_undo_a_corrected_context.py)
+- [`late_labels_undo_a_corrected_context`](../../checks/probes/watch/late_labels_undo_a_corrected_context.py)
+- [`watch_undoes_a_correction_when_the_table_comes`](../../checks/probes/watch/watch_undoes_a_correction_when_the_table_comes.py)
+
+The last probe also takes `sdrf`.

@@ -1,6 +1,6 @@
 # CO2, CL17: `--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal
 
-It is open. Found in 0.5.0 by the tester of the core (CO2), and by the tester of the clients (CL17).
+Found in 0.5.0 by the tester of the core (CO2), and by the tester of the clients (CL17).
 
 ## CO2, as the tester of the core saw it
 
@@ -9,8 +9,7 @@ It is open. Found in 0.5.0 by the tester of the core (CO2), and by the tester of
 - **What happens.** Deposit 3 has every scan of deposit 2, and the lab asks nothing. Sightings give `spectra: 2, deposits: 2` for a scan that was measured once. After deposit 2 is withdrawn, sightings still give its scans with a score of 1.0, from deposit 3, and nothing tells the curator.
   With the same rows in another order, the lab does ask for `--beside 2`.
 - **Cause.** `crates/lab/src/machine/verdict/copies.rs`: `Standing::Live | Standing::Lost if is_reread_live => false` ("The same files stood beside those before"). That held while a new reading of the same files had the same scans. `unidentified=keep` is no part of the sources (`cli/src/depositor/mod.rs`, `choices`), and adds all the other scans of the file.
-- **A sound fix.** Excuse a live deposit only if the old reading shared scans with it too, or at least do not excuse it when the new reading has scans that the old one lacks.
-- **Probe.** `whole_run_doubles_another_deposit.py`
+- **The tester proposed:** Excuse a live deposit only if the old reading shared scans with it too, or at least do not excuse it when the new reading has scans that the old one lacks.
 
 ## CL17, as the tester of the clients saw it
 
@@ -18,9 +17,17 @@ It is open. Found in 0.5.0 by the tester of the core (CO2), and by the tester of
 - **It takes** plain use: one file with two deposits that share no scan (two runs of a merged file, or one run searched against two databases), and then the guide's `--keep-unidentified --replace` for one of them.
 - **What happens.** The command exits with 0, and all scans of the other deposit are now live twice. Sightings count them twice, and withdrawing that deposit no longer takes its scans out of sightings.
 - **Cause.** `judge_copies` in `crates/lab/src/machine/verdict/copies.rs` drops every live suspect if `is_reread_live` ("The same files stood beside those before"). That no longer holds now that a new reading can add scans.
-- **A sound fix.** Spare only the deposits with which the old reading itself shared a scan.
-- **Probe.** `whole_run_doubles_a_live_deposit_unasked.py`
+- **The tester proposed:** Spare only the deposits with which the old reading itself shared a scan.
+
+## Fix
+
+The same sources no longer excuse a replacement from the question about other live deposits.
+
+## Cost
+
+A deposit that was saved with `--beside N` needs it again when it is replaced.
 
 ## Tests
 
-[`whole_run_doubles_another_deposit`](../../checks/probes/removals/whole_run_doubles_another_deposit.py) and [`whole_run_doubles_a_live_deposit_unasked`](../../checks/probes/removals/whole_run_doubles_a_live_deposit_unasked.py) are expected to fail.
+- [`whole_run_doubles_another_deposit`](../../checks/probes/removals/whole_run_doubles_another_deposit.py)
+- [`whole_run_doubles_a_live_deposit_unasked`](../../checks/probes/removals/whole_run_doubles_a_live_deposit_unasked.py)

@@ -1,6 +1,6 @@
 # DF3: `lab watch` can convert a `.wiff2` run while its data are still being written
 
-It is open. Found by a reading of the defaults of 0.5.0.
+Found by a reading of the defaults of 0.5.0.
 
 ## How it shows
 
@@ -10,10 +10,14 @@ A `.wiff2` counts as settled while its `.timeseries.data` grows, so a part of th
 
 The watcher does not count that file among the run's files.
 
-## Proposed fix
+## Fix
 
-Wait until all files of the run have settled.
+A `.wiff` or `.wiff2` settles together with its `.wiff.scan` and its `.timeseries.data`.
+
+## Cost
+
+Nothing.
 
 ## Tests
 
-There is none yet: it was only read, and no probe is written yet.
+- `a_sciex_run_settles_with_the_files_that_have_its_spectra` in `crates/cli/src/commands/lab/watch/folder.rs`

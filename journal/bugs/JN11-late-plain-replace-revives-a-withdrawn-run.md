@@ -1,6 +1,6 @@
 # JN11: A late replacement revives a withdrawn run
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,18 +10,22 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 `crates/lab/src/machine/requests/removal.rs`, and the optional `SpectraMesh-Seen`.
 
-## Proposed fix
-
-Require `revive=N` or the header if N is withdrawn.
-
 ## As the tester of suspected losses staged it
 
 - **Promise.** REMOVE-1, and `withdrawal.md`: "A replacement that has no number yet is called off, on whichever node it lies."
 - **What happens.** A plain `replace=1` lies in a paused node's socket. The withdrawal of 1 gets 200 at another node. The first wakes, gives 201, and the run is searched again.
 - **Cause.** `named` in `verdict/copies.rs` takes any `replace=N` of a withdrawn N, and `SpectraMesh-Seen` is optional.
-- **Fix.** If N is withdrawn, require that header or `revive=N`.
-- **Probe.** `late_plain_replace_revives_a_withdrawn_run.py`
+- **The tester proposed:** If N is withdrawn, require that header or `revive=N`.
+
+## Fix
+
+`replace=N` of a deposit that is gone gets 428, unless it has `SpectraMesh-Seen` or `revive=N`. See [the rule for changes](../named-and-seen.md).
+
+## Cost
+
+Such scripts must send one of the two.
 
 ## Tests
 
-[`late_plain_replace_revives_a_withdrawn_run`](../../checks/probes/removals/late_plain_replace_revives_a_withdrawn_run.py) and [`late_plain_request_undoes_a_later_one`](../../checks/probes/removals/late_plain_request_undoes_a_later_one.py) are expected to fail.
+- [`late_plain_replace_revives_a_withdrawn_run`](../../checks/probes/removals/late_plain_replace_revives_a_withdrawn_run.py)
+- [`late_plain_request_undoes_a_later_one`](../../checks/probes/removals/late_plain_request_undoes_a_later_one.py)

@@ -1,6 +1,6 @@
 # JN12: A plain upload revives a retired deposit
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,18 +10,21 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 `crates/lab/src/machine/verdict/copies.rs`.
 
-## Proposed fix
-
-Treat a retired deposit like a withdrawn one for every upload.
-
 ## As the tester of suspected losses staged it
 
 - **Promise.** `deposits.md`, of retiring: "This cannot be undone". The command says that "its file cannot be deposited again".
 - **What happens.** The same file gets 409, and with one more line break 201. Its hits are back. `copies.md` says that only commands are asked, so the documents disagree.
 - **Cause.** `to_compare` and `counts` in `verdict/copies.rs` give a plain upload only the withdrawn deposits.
-- **Fix.** Compare every upload with retired deposits too, while the lab has their files or hashes.
-- **Probe.** `plain_upload_revives_a_retired_run.py`
+- **The tester proposed:** Compare every upload with retired deposits too, while the lab has their files or hashes.
+
+## Fix
+
+Every upload is compared with the retired deposits.
+
+## Cost
+
+A plain upload of their scans needs `revive=N`.
 
 ## Tests
 
-[`plain_upload_revives_a_retired_run`](../../checks/probes/removals/plain_upload_revives_a_retired_run.py) is expected to fail.
+- [`plain_upload_revives_a_retired_run`](../../checks/probes/removals/plain_upload_revives_a_retired_run.py)

@@ -17,25 +17,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | AS10 | [A Parquet table loses the quotes of its titles, and is refused](AS10-parquet-loses-the-quotes-of-titles.md) |
 | AS12 | [The recipe for Comet fails on two kinds of sound run, and no reason is shown](AS12-comet-fails-without-a-reason.md) |
 | AS13 | [One sound Parquet table aborts the command, and another is refused](AS13-sound-parquet-tables-are-not-read.md) |
-| CL1 | [Two `lab watch --convert` on one folder deposit a run with another run's spectra, or half of its own](CL1-second-watcher-swaps-converted-runs.md) |
-| CL2, US1, SU6 | [`lab watch --keep-unidentified` undoes a confirmed correction of a context, and shows removed fields again](CL2-labels-undo-a-corrected-context.md) |
-| CL6 | [`lab watch --once` exits with 0 although a run is held, or its file or table is cut off](CL6-once-succeeds-beside-a-failed-table.md) |
-| CL10 | [One broken connection lets `lab watch` bring back a run whose withdrawal was confirmed](CL10-approved-replacement-revives-a-withdrawn-run.md) |
-| CL11 | [A watched run does not get its labels by itself, and approving it doubles the run](CL11-watched-run-never-gets-its-labels.md) |
-| CL12 | [`lab watch --search` replaces a library's own labels if its first entry is a decoy](CL12-search-replaces-a-librarys-own-labels.md) |
-| CL13 | [`lab approve --all` replaces only one run, and the others are held again](CL13-approving-all-replaces-only-one-run.md) |
-| CL14 | [With no fault, `lab watch` revives a run that is withdrawn while an approved file is on its way](CL14-approval-covers-a-later-withdrawal.md) |
-| CL19 | [An approved file is uploaded for ever, and `lab watch --once` never ends](CL19-approved-file-is-sent-for-ever.md) |
-| CO1, SU8 | [Any replacement brings back the scans of a file that was withdrawn without a number](CO1-replacement-revives-a-withdrawn-file.md) |
-| CO2, CL17 | [`--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal](CO2-whole-run-doubles-another-deposit.md) |
-| CO3, CL16 | [A bare `--replace` with `--keep-unidentified` erases the deposit of another table or run of the same file](CO3-whole-run-takes-another-tables-deposit.md) |
-| CO4 | [A withdrawal leaves the whole run on the disk, if its upload without a table was set aside](CO4-withdrawal-leaves-the-whole-run.md) |
-| CO6, CL18 | [A late upload of labels withdraws and erases a later deposit](CO6-late-labels-erase-a-later-deposit.md) |
-| CO8 | [Two unrelated whole runs pass for copies if each has a scan with the same few peaks](CO8-stray-peak-makes-two-runs-one.md) |
-| CO9 | [Just after a failed upload, a late `--replace` erases a later deposit](CO9-failed-upload-lets-a-late-replace-through.md) |
-| CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
+| CH4 | [At a lab that a generator has filled, withdrawals can still starve a plain upload](CH4-withdrawals-starve-a-plain-upload-at-a-prefilled-lab.md) |
 | CO16 | [A lab that has ever had a retirement can be `unproven` for 2 s whenever the directory restarts](CO16-old-retirement-makes-a-lab-unproven.md) |
-| DF3 | [`lab watch` can convert a `.wiff2` run while its data are still being written](DF3-growing-wiff2-counts-as-settled.md) |
 | F340 | [far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
 | F741 | [a far lab takes many minutes to record its generated deposits](F741-generated-deposits-are-recorded-slowly.md) |
@@ -59,14 +42,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
 | JN1 | [After restores and several faults, a run can be left with no reading](JN1-run-is-left-with-no-reading.md) |
 | JN2 | [A node that calls a file off by itself may erase a revival that has a receipt](JN2-node-may-erase-a-published-revival.md) |
-| JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
-| JN4 | [A late correction brings a removed disease back](JN4-late-plain-correction-undoes-a-later-one.md) |
 | JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
 | JN6 | [An earlier history's context undoes the last correction](JN6-earlier-history-undoes-the-last-correction.md) |
-| JN7 | [An adoption withdraws and erases a deposit unasked](JN7-adoption-takes-a-replacement-that-it-never-asked-about.md) |
 | JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
-| JN11 | [A late replacement revives a withdrawn run](JN11-late-plain-replace-revives-a-withdrawn-run.md) |
-| JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
 | JN15 | [After a move by a clone or an old `join`, the old machine gives a withdrawn deposit](JN15-old-machine-outlives-a-move-without-a-handover.md) |
 | JN16 | [A lab's nameless entries hide its own match](JN16-nameless-entries-hide-their-labs-own-match.md) |
 | JN17 | [A few confident variants are wrong, and no error rate counts them](JN17-confident-variants-have-no-error-rate.md) |
@@ -90,7 +68,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN44 | [During an upgrade that changes the readers, a lab can refuse sound files with 503](JN44-two-readers-race-in-an-upgrade.md) |
 | JN45 | [Under ordinary faults, fewer than 98% of the batches can be good](JN45-chaos-misses-its-goal.md) |
 | JN46 | [A gateway that has missed an accepted loss goes on without the lab](JN46-gateway-misses-an-accepted-loss.md) |
-| JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
 | JN49 | [`status` calls a replica well although its log's file hangs](JN49-status-misses-a-hanging-log.md) |
 | JN50 | [Clients stay at a gateway that reaches only some labs](JN50-clients-stay-at-a-partly-cut-gateway.md) |
 | JN51 | [The documents promise some things that do not hold](JN51-documents-promise-too-much.md) |
@@ -153,7 +130,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
 | SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
 | SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
-| SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
@@ -161,7 +137,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
 | US14 | [One tie stops a whole run in the archive's recipe, and the message blames the wrong file](US14-one-tie-stops-a-whole-run.md) |
-| US15 | [A corrected table in a watched folder can only double the run](US15-corrected-table-doubles-a-watched-run.md) |
 | V5 | [One bad disk can stop a directory whose replicas all skipped a withdrawal](V5-replayed-log-stops-replicas-that-agreed.md) |
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
@@ -170,8 +145,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W500 | [A lab's work for each change grows with its history](W500-a-labs-work-grows-with-its-history.md) |
 | W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
-| W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
-| W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
 | W602 | [A lab that learns of half a million retirements at once is `stalled` for 10 s](W602-mass-of-retirements-stalls-a-lab.md) |
 | W650 | [A restarted directory of hundreds of keepers can need minutes to open](W650-wide-mesh-does-not-survive-a-restart.md) |
 | W651 | [A disk of an abandoned history is merged into a lab that has gone on](W651-failed-schedules-of-the-third-million.md) |
@@ -256,6 +229,26 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
 | CO11, JN8 | [A withdrawal on a full disk forgets the deposit's scans](CO11-withdrawal-on-a-full-disk-forgets-its-scans.md) |
 | CO13, JN9 | [Withdrawn scans come back if they are rounded and merged with others](CO13-rounded-scans-come-back-among-others.md) |
+| CH1 | [A request that is delayed across an accepted loss replaces another deposit](CH1-late-request-meets-a-number-given-anew.md) |
+| CH2 | [A repeated withdrawal misses a `--revive` whose record is on its way](CH2-withdrawal-misses-a-revival-whose-record-is-on-its-way.md) |
+| CH3 | [An adoption undoes a later withdrawal, or takes files that its curator never saw](CH3-adoption-undoes-a-later-change.md) |
+| CL1 | [Two `lab watch --convert` on one folder deposit a run with another run's spectra, or half of its own](CL1-second-watcher-swaps-converted-runs.md) |
+| CL2, US1, SU6 | [`lab watch --keep-unidentified` undoes a confirmed correction of a context, and shows removed fields again](CL2-labels-undo-a-corrected-context.md) |
+| CL6 | [`lab watch --once` exits with 0 although a run is held, or its file or table is cut off](CL6-once-succeeds-beside-a-failed-table.md) |
+| CL10 | [One broken connection lets `lab watch` bring back a run whose withdrawal was confirmed](CL10-approved-replacement-revives-a-withdrawn-run.md) |
+| CL11 | [A watched run does not get its labels by itself, and approving it doubles the run](CL11-watched-run-never-gets-its-labels.md) |
+| CL12 | [`lab watch --search` replaces a library's own labels if its first entry is a decoy](CL12-search-replaces-a-librarys-own-labels.md) |
+| CL13 | [`lab approve --all` replaces only one run, and the others are held again](CL13-approving-all-replaces-only-one-run.md) |
+| CL14 | [With no fault, `lab watch` revives a run that is withdrawn while an approved file is on its way](CL14-approval-covers-a-later-withdrawal.md) |
+| CL19 | [An approved file is uploaded for ever, and `lab watch --once` never ends](CL19-approved-file-is-sent-for-ever.md) |
+| CO1, SU8 | [Any replacement brings back the scans of a file that was withdrawn without a number](CO1-replacement-revives-a-withdrawn-file.md) |
+| CO2, CL17 | [`--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal](CO2-whole-run-doubles-another-deposit.md) |
+| CO3, CL16 | [A bare `--replace` with `--keep-unidentified` erases the deposit of another table or run of the same file](CO3-whole-run-takes-another-tables-deposit.md) |
+| CO4 | [A withdrawal leaves the whole run on the disk, if its upload without a table was set aside](CO4-withdrawal-leaves-the-whole-run.md) |
+| CO6, CL18 | [A late upload of labels withdraws and erases a later deposit](CO6-late-labels-erase-a-later-deposit.md) |
+| CO8 | [Two unrelated whole runs pass for copies if each has a scan with the same few peaks](CO8-stray-peak-makes-two-runs-one.md) |
+| CO9 | [Just after a failed upload, a late `--replace` erases a later deposit](CO9-failed-upload-lets-a-late-replace-through.md) |
+| CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
 | D1 | [a clock that slipped by 2 s removed a node for 18 minutes](D1-clock-slip.md) |
 | D2 | [an idle mesh refused most batches after a hiccup](D2-cut-outlives-its-cause.md) |
 | D3 | [refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
@@ -276,6 +269,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | D16 | [overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | DF1 | [`identify --fasta` sends the file's peptides to every lab](DF1-fasta-peptides-go-to-every-lab.md) |
 | DF2 | [`extend-tokens NAME` extends a login's token beyond its row's date](DF2-extend-tokens-passes-a-rows-date.md) |
+| DF3 | [`lab watch` can convert a `.wiff2` run while its data are still being written](DF3-growing-wiff2-counts-as-settled.md) |
 | E1 | [one closed port at the leader stopped the directory](E1-closed-port-stops-directory.md) |
 | E2 | [five replicas could not spare two](E2-five-replicas-cannot-spare-two.md) |
 | E3 | [a returning replica never caught up](E3-replica-never-catches-up.md) |
@@ -691,6 +685,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN41 | [Over TLS, a gateway that is short of CPU replies seconds late](JN41-handshakes-do-not-give-way.md) |
 | JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN52 | [A late answer fails neither the short promise check nor any upgrade's](JN52-late-answers-fail-no-check.md) |
+| JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
+| JN4 | [A late correction brings a removed disease back](JN4-late-plain-correction-undoes-a-later-one.md) |
+| JN7 | [An adoption withdraws and erases a deposit unasked](JN7-adoption-takes-a-replacement-that-it-never-asked-about.md) |
+| JN11 | [A late replacement revives a withdrawn run](JN11-late-plain-replace-revives-a-withdrawn-run.md) |
+| JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
+| JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt, and nothing named it](K2-settling-drops-a-receipt.md) |
 | K3 | [a lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
@@ -927,6 +927,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
 | SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
+| SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
@@ -940,6 +941,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
+| TF7 | [`lab watch` deposits a run that its curator has declined, once its table is written anew](TF7-declined-run-is-deposited-with-its-next-table.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
@@ -1010,6 +1012,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | US9 | [`follow --sightings` announces late labels as a second run](US9-follow-takes-late-labels-for-a-new-run.md) |
 | US10 | [`seen` says that nobody has seen a spectrum that its options cannot match](US10-seen-says-nobody-without-a-warning.md) |
 | US13 | [The table of variants hides a missing lab](US13-variants-table-hides-a-missing-lab.md) |
+| US15 | [A corrected table in a watched folder can only double the run](US15-corrected-table-doubles-a-watched-run.md) |
 | V1, V2, V3 | [A split of 0.3.0 got past the comparison, or stopped a sound directory](V1-split-gets-past-the-comparison.md) |
 | V4 | [A gateway that missed a change through a replica of 0.3.0 stayed wrong after the upgrade](V4-gateway-keeps-what-it-missed.md) |
 | V6 | [A withdrawal in a dropped history erased the name of the deposit that got its number](V6-dropped-withdrawal-erases-a-live-name.md) |
@@ -1114,6 +1117,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W578 | [A lab whose nodes came back with two histories stayed unconfirmed](W578-three-nodes-never-agree.md) |
 | WR1 | [A withdrawal that met a second one was confirmed, and the run stayed searched](WR1-withdrawal-trusts-another-request.md) |
 | WR2 | [A withdrawal at a peer that had not heard of an earlier one was confirmed, and a revival was published afterwards](WR2-second-race-of-withdrawals.md) |
+| W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
+| W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |
