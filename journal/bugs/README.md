@@ -225,10 +225,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CL7 | [A merge calls a positive sample `not_detected`, if a context was corrected between runs with `--where`](CL7-merge-takes-a-filtered-out-deposit-for-searched.md) |
 | CL9 | [Python's `identify(table, output=...)` writes an SSL and an mzTab that point to other spectra of the run's file](CL9-python-table-output-names-the-wrong-spectra.md) |
 | CL15 | [A merge that is given only the FASTA file drops the runs' background](CL15-merge-drops-the-runs-background.md) |
-| CO5 | [After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again](CO5-sightings-stay-behind-after-a-full-disk.md) |
-| CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
-| CO11, JN8 | [A withdrawal on a full disk forgets the deposit's scans](CO11-withdrawal-on-a-full-disk-forgets-its-scans.md) |
-| CO13, JN9 | [Withdrawn scans come back if they are rounded and merged with others](CO13-rounded-scans-come-back-among-others.md) |
 | CH1 | [A request that is delayed across an accepted loss replaces another deposit](CH1-late-request-meets-a-number-given-anew.md) |
 | CH2 | [A repeated withdrawal misses a `--revive` whose record is on its way](CH2-withdrawal-misses-a-revival-whose-record-is-on-its-way.md) |
 | CH3 | [An adoption undoes a later withdrawal, or takes files that its curator never saw](CH3-adoption-undoes-a-later-change.md) |
@@ -245,10 +241,14 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | CO2, CL17 | [`--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal](CO2-whole-run-doubles-another-deposit.md) |
 | CO3, CL16 | [A bare `--replace` with `--keep-unidentified` erases the deposit of another table or run of the same file](CO3-whole-run-takes-another-tables-deposit.md) |
 | CO4 | [A withdrawal leaves the whole run on the disk, if its upload without a table was set aside](CO4-withdrawal-leaves-the-whole-run.md) |
+| CO5 | [After a withdrawal on a full disk, a lab stays out of all sightings although the disk has room again](CO5-sightings-stay-behind-after-a-full-disk.md) |
 | CO6, CL18 | [A late upload of labels withdraws and erases a later deposit](CO6-late-labels-erase-a-later-deposit.md) |
+| CO7 | [After a lab was shown a withdrawn file, its other nodes take those scans for ten more minutes](CO7-other-node-misses-the-shown-scans.md) |
 | CO8 | [Two unrelated whole runs pass for copies if each has a scan with the same few peaks](CO8-stray-peak-makes-two-runs-one.md) |
 | CO9 | [Just after a failed upload, a late `--replace` erases a later deposit](CO9-failed-upload-lets-a-late-replace-through.md) |
 | CO10 | [A revival that was called off is published all the same](CO10-called-off-revival-comes-back.md) |
+| CO11, JN8 | [A withdrawal on a full disk forgets the deposit's scans](CO11-withdrawal-on-a-full-disk-forgets-its-scans.md) |
+| CO13, JN9 | [Withdrawn scans come back if they are rounded and merged with others](CO13-rounded-scans-come-back-among-others.md) |
 | D1 | [a clock that slipped by 2 s removed a node for 18 minutes](D1-clock-slip.md) |
 | D2 | [an idle mesh refused most batches after a hiccup](D2-cut-outlives-its-cause.md) |
 | D3 | [refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
@@ -672,24 +672,24 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | J32 | [One q-value of 512 or Inf refused a sound table](J32-one-placeholder-q-value-refuses-a-table.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
-| JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
-| JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
 | JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN24 | [A USI whose data set is not yet public leaves the lab with its run's name](JN24-private-accession-leaves-in-a-usi.md) |
 | JN25 | [A revoked researcher logs in again by a claim](JN25-revoked-researcher-logs-in-by-a-claim.md) |
 | JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
-| JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
 | JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
 | JN40 | [A busy gateway can refuse a request only after its deadline](JN40-body-waits-twice.md) |
 | JN41 | [Over TLS, a gateway that is short of CPU replies seconds late](JN41-handshakes-do-not-give-way.md) |
-| JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN52 | [A late answer fails neither the short promise check nor any upgrade's](JN52-late-answers-fail-no-check.md) |
 | JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
 | JN4 | [A late correction brings a removed disease back](JN4-late-plain-correction-undoes-a-later-one.md) |
 | JN7 | [An adoption withdraws and erases a deposit unasked](JN7-adoption-takes-a-replacement-that-it-never-asked-about.md) |
 | JN11 | [A late replacement revives a withdrawn run](JN11-late-plain-replace-revives-a-withdrawn-run.md) |
 | JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
+| JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
+| JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
+| JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
+| JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt, and nothing named it](K2-settling-drops-a-receipt.md) |
@@ -926,22 +926,23 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
 | SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
-| SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
+| SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
 | TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
 | TC4 | [A start on a full disk forgets withdrawn scans whose hashes are whole](TC4-start-on-a-full-disk-forgets-hashes.md) |
+| TC7 | [After a failed replacement is erased, the live deposit can never be restored from its own files](TC7-erased-replacement-bars-the-live-file.md) |
 | TC8 | [With one damaged copy, `--replace` without a table erases a run's labels on every node](TC8-damaged-file-lets-a-replacement-drop-labels.md) |
 | TF1 | [Python drops the first spectrum of a stream in a progress bar, and calls the answer complete](TF1-python-drops-the-first-spectrum-of-a-stream.md) |
 | TF2 | [`lab watch` deposits the matches that `identify` did not identify](TF2-watch-deposits-matches-that-identify-rejected.md) |
 | TF4 | [A FASTA file that says that its download broke passes for a whole background, and a pathogen is `detected`](TF4-broken-download-passes-for-a-whole-background.md) |
 | TF5 | [`follow` hides a match that another mesh once had, and repeats sightings when the list of gateways changes](TF5-follow-hides-a-match-that-another-mesh-had.md) |
 | TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
+| TF7 | [`lab watch` deposits a run that its curator has declined, once its table is written anew](TF7-declined-run-is-deposited-with-its-next-table.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
-| TF7 | [`lab watch` deposits a run that its curator has declined, once its table is written anew](TF7-declined-run-is-deposited-with-its-next-table.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
@@ -1115,10 +1116,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W576 | [A replacement that came back from a lost history missed a later correction](W576-returning-replacement-misses-a-correction.md) |
 | W577 | [A node on an abandoned disk had a published revival erased](W577-abandoned-disk-erases-a-revival.md) |
 | W578 | [A lab whose nodes came back with two histories stayed unconfirmed](W578-three-nodes-never-agree.md) |
-| WR1 | [A withdrawal that met a second one was confirmed, and the run stayed searched](WR1-withdrawal-trusts-another-request.md) |
-| WR2 | [A withdrawal at a peer that had not heard of an earlier one was confirmed, and a revival was published afterwards](WR2-second-race-of-withdrawals.md) |
 | W600 | [A replacement that has lost a race waits 15 s for its own file](W600-outrun-replacement-waits-for-its-own-file.md) |
 | W601 | [While the directory is slow, withdrawals can starve an upload](W601-withdrawals-starve-an-upload.md) |
+| WR1 | [A withdrawal that met a second one was confirmed, and the run stayed searched](WR1-withdrawal-trusts-another-request.md) |
+| WR2 | [A withdrawal at a peer that had not heard of an earlier one was confirmed, and a revival was published afterwards](WR2-second-race-of-withdrawals.md) |
 | X1, M6 | [A damaged or unfinished database was saved short, or with its decoys](X1-damaged-database-is-saved-short.md) |
 | X3, X6, X9, N8, K40 | [Look-ups, filters, costly searches or long texts shut others out](X3-one-researcher-shuts-others-out-of-a-lab.md) |
 | X5 | [One token's bodies left others with no reply by the deadline](X5-large-bodies-hold-up-others.md) |

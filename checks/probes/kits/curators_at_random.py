@@ -76,7 +76,7 @@ class Curator:
         (self.home / "watched").mkdir(parents=True)
         self.files = [write_run(self.home / name, sorted(scans_of(file, WHOLE_RUN))) for file, name in enumerate(("watched/run0.mgf", "run1.mgf"))]
         self.model, self.story, self.late, self.faults, self.held_share = Model(), [], [], [], HELD_SHARE
-        self.watched_table, self.held_table, self.approvals, self.words_of, self.own_tables = 0, 0, {}, {}, 0
+        self.watched_table, self.held_table, self.approvals, self.own_tables = 0, 0, {}, 0
 
     def play(self, steps):
         """Stops at the first step that breaks a rule."""
@@ -153,7 +153,7 @@ class Curator:
 
     def run_deposit(self, order, files, **more):
         words = [f"--{flag}={','.join(map(str, numbers))}" for flag, numbers in (("beside", order.beside), ("revive", order.revive)) if numbers]
-        self.words_of[id(order)] = files
+        order.files = files
         self.command(
             order, "deposit", *files, *words, *[f"--replace={order.replace}"] * bool(order.replace), *["--disease=Ebola"] * order.has_context, "--json", **more
         )
@@ -181,10 +181,10 @@ class Curator:
 
     def keep(self):
         """Sends a live deposit's own files with --replace."""
-        if own := [it for it in self.model.live() if id(self.model.made[it]) in self.words_of]:
+        if own := [it for it in self.model.live() if self.model.made[it].files]:
             its = self.model.made[self.pick(own)]
             order = self.order("upload", file=its.file, table=its.table, scans=its.scans, has_labels=its.has_labels, replace="known")
-            self.run_deposit(order, self.words_of[id(its)])
+            self.run_deposit(order, its.files)
 
     def post(self):
         """A library by plain HTTP. Its spectra without labels are kept or skipped, so one file has two readings."""

@@ -40,6 +40,8 @@ class Order:
     """It is a plain upload, which the lab compares with no live deposit."""
     approved: View | None = None
     """When the curator approved what the watcher had held."""
+    files: list = field(default_factory=list)
+    """The files and flags of its command."""
     is_standing: bool = False
     """Its context is that of a watched folder."""
 

@@ -109,5 +109,10 @@ fn commit_of(file: &NewDeposit, inventory: &Inventory) -> Commit {
     // Under the number that it has lost, it may have withdrawn what it replaces.
     let name = name_with_link(&file.digest, file.reading.provenance.replaces);
     let revives = inventory.ledger().marks().has(Mark::Displaced(name));
-    Commit::new(Submission { revives, ..Submission::of(file.clone()) }, false)
+    let mut submission = Submission { revives, ..Submission::of(file.clone()) };
+    if let Some(terms) = inventory.unnumbered.terms_of(&file.digest) {
+        submission.removals = Some(terms.removals);
+        submission.proviso.open.clone_from(&terms.open);
+    }
+    Commit::new(submission, false)
 }

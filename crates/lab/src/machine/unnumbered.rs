@@ -9,29 +9,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use library::Digest;
-use spectra::ShortDigest;
 
 use super::protocol::Action;
 use super::refusal::Refusal;
+use super::submission::AdoptionTerms;
 use super::turn::Turn;
 
 /// A record whose reply never came may commit for up to so long afterwards.
 pub const LATE_COMMITS_END: Duration = Duration::from_secs(15);
-
-/// The files that a curator was asked about.
-#[derive(Clone, Debug)]
-pub struct AdoptionOrder {
-    pub files: BTreeSet<Digest>,
-    pub terms: Arc<AdoptionTerms>,
-}
-
-/// How the lab stood at that time. An order may wait for days, and a later removal ends it.
-#[derive(Debug)]
-pub struct AdoptionTerms {
-    pub removals: u128,
-    /// See [`Proviso::open`](directory::Proviso::open).
-    pub open: Vec<ShortDigest>,
-}
 
 /// Each file is in one of the three lists.
 #[derive(Default)]
