@@ -220,22 +220,22 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | C12 | [a blocked researcher learnt the bins of a lab that was down](C12-unknown-guard.md) |
 | C13 | [a day's budget was granted twice by a node whose midnight came late](C13-late-midnight.md) |
 | C14 | [`status` took a lab's word for a fact](C14-status-believes-a-lab.md) |
-| CL3 | [Python returns the results of a table's rows in another order](CL3-python-reorders-a-tables-rows.md) |
-| CL5 | [`samples.tsv` says `not_detected` of a group whose specific peptide is identified in that file](CL5-group-is-not-detected-beside-its-peptide.md) |
-| CL7 | [A merge calls a positive sample `not_detected`, if a context was corrected between runs with `--where`](CL7-merge-takes-a-filtered-out-deposit-for-searched.md) |
-| CL9 | [Python's `identify(table, output=...)` writes an SSL and an mzTab that point to other spectra of the run's file](CL9-python-table-output-names-the-wrong-spectra.md) |
-| CL15 | [A merge that is given only the FASTA file drops the runs' background](CL15-merge-drops-the-runs-background.md) |
 | CH1 | [A request that is delayed across an accepted loss replaces another deposit](CH1-late-request-meets-a-number-given-anew.md) |
 | CH2 | [A repeated withdrawal misses a `--revive` whose record is on its way](CH2-withdrawal-misses-a-revival-whose-record-is-on-its-way.md) |
 | CH3 | [An adoption undoes a later withdrawal, or takes files that its curator never saw](CH3-adoption-undoes-a-later-change.md) |
 | CL1 | [Two `lab watch --convert` on one folder deposit a run with another run's spectra, or half of its own](CL1-second-watcher-swaps-converted-runs.md) |
 | CL2, US1, SU6 | [`lab watch --keep-unidentified` undoes a confirmed correction of a context, and shows removed fields again](CL2-labels-undo-a-corrected-context.md) |
+| CL3 | [Python returns the results of a table's rows in another order](CL3-python-reorders-a-tables-rows.md) |
+| CL5 | [`samples.tsv` says `not_detected` of a group whose specific peptide is identified in that file](CL5-group-is-not-detected-beside-its-peptide.md) |
 | CL6 | [`lab watch --once` exits with 0 although a run is held, or its file or table is cut off](CL6-once-succeeds-beside-a-failed-table.md) |
+| CL7 | [A merge calls a positive sample `not_detected`, if a context was corrected between runs with `--where`](CL7-merge-takes-a-filtered-out-deposit-for-searched.md) |
+| CL9 | [Python's `identify(table, output=...)` writes an SSL and an mzTab that point to other spectra of the run's file](CL9-python-table-output-names-the-wrong-spectra.md) |
 | CL10 | [One broken connection lets `lab watch` bring back a run whose withdrawal was confirmed](CL10-approved-replacement-revives-a-withdrawn-run.md) |
 | CL11 | [A watched run does not get its labels by itself, and approving it doubles the run](CL11-watched-run-never-gets-its-labels.md) |
 | CL12 | [`lab watch --search` replaces a library's own labels if its first entry is a decoy](CL12-search-replaces-a-librarys-own-labels.md) |
 | CL13 | [`lab approve --all` replaces only one run, and the others are held again](CL13-approving-all-replaces-only-one-run.md) |
 | CL14 | [With no fault, `lab watch` revives a run that is withdrawn while an approved file is on its way](CL14-approval-covers-a-later-withdrawal.md) |
+| CL15 | [A merge that is given only the FASTA file drops the runs' background](CL15-merge-drops-the-runs-background.md) |
 | CL19 | [An approved file is uploaded for ever, and `lab watch --once` never ends](CL19-approved-file-is-sent-for-ever.md) |
 | CO1, SU8 | [Any replacement brings back the scans of a file that was withdrawn without a number](CO1-replacement-revives-a-withdrawn-file.md) |
 | CO2, CL17 | [`--keep-unidentified --replace` doubles another live deposit, whose scans then outlast their withdrawal](CO2-whole-run-doubles-another-deposit.md) |
@@ -672,7 +672,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | J32 | [One q-value of 512 or Inf refused a sound table](J32-one-placeholder-q-value-refuses-a-table.md) |
 | J33 | [A run gets its namesake's context although the folders contradict it](J33-sdrf-takes-a-namesake-by-its-last-folder.md) |
 | J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
-| JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN24 | [A USI whose data set is not yet public leaves the lab with its run's name](JN24-private-accession-leaves-in-a-usi.md) |
 | JN25 | [A revoked researcher logs in again by a claim](JN25-revoked-researcher-logs-in-by-a-claim.md) |
 | JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
@@ -688,6 +687,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
 | JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
 | JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
+| JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
