@@ -116,7 +116,7 @@ class Worker(Curator):
             self.gone.append(name)
             if self.rng.random() < 0.3:
                 self.send(self.lab, self.node(), name, "withdrawn")
-            if self.rng.random() < 0.15 and not data.flaw(data.origin(name)) and not self.layout["has_last_release"]:
+            if self.rng.random() < 0.15 and not data.flaw(data.origin(name)):
                 self.send(self.lab, self.node(), data.copy(name), "copy")
 
     def next_reading(self, name):

@@ -3,10 +3,10 @@ import tomllib
 from pathlib import Path
 
 from .answer_rules import FROZEN
-from .replacement_rules import BESIDE, TOO_EARLY
+from .replacement_rules import BESIDE
 
 # Exactly while checks/probes/bugs.toml has the bug open.
-BUGS = {("REP-1", BESIDE): "G31", ("REP-5", TOO_EARLY): "G31"}
+BUGS = {("REP-1", BESIDE): "G31"}
 # For good: docs/reference/inherent-limits.md has the proof.
 LIMITS = {("TIM-1", FROZEN): "F31"}
 

@@ -1,7 +1,6 @@
 """The episode `upgrade_mishaps`: an upgrade in which machines are down, cut off or restored at the worst times."""
 import time
 
-from .spans import FRESH
 from .upgrade import Upgrade
 
 
@@ -64,14 +63,8 @@ class Mishaps(Upgrade):
             self.spoil("empty", name, 1, self.own())
 
     def restore_labs_machine(self, name):
-        """Its lab has been wholly new at the new level. If that level has a format of the log, the old binary cannot copy the later deposits."""
+        """Its lab has been wholly new at the new level. The old binary must still copy the later deposits, since that level has no format of the log."""
         self.mesh.nodes[name]["argv"][0] = self.mesh.binary
         self.spawn(self.spoil, "old", name, 1, self.own())
-        if self.mesh.layout["has_made_up_level"]:
-            self.left_old.append(name)
-        else:
-            names_the_step = lambda: "run the release that wrote it" in str(self.mesh.health(name)["body"])
-            self.expect(self.wait(60, names_the_step), "UPG-4", f"the old {name} does not say what it lacks: {self.mesh.health(name)['body']}")
-            time.sleep(2 * FRESH)  # It serves meanwhile, and must harm no answer.
-            self.switch([name], self.next_binary)
+        self.left_old.append(name)
         self.join()

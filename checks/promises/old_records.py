@@ -8,7 +8,7 @@ from .curators import Worker
 from .volumes import Volumes
 
 ROUNDS, EACH_ROUND = 6, 4  # Each node changes so many deposits: once before the upgrade, three times during it, and twice after it.
-REVISION = 4  # Of the readers of 0.4.0.
+REVISION = 5  # Of the readers of the last release.
 
 
 def converted(name: str) -> dict:
@@ -66,7 +66,7 @@ class OldRecords(Volumes):
                 raise RuntimeError(f"{deposit[0]} could not be withdrawn at {node}")
 
     def replace(self, lab: str, node: str, name: str, old: dict, reading: int = 1) -> tuple[str, dict]:
-        """The live reading. Whether a refusal was due, as at a new node before the level has risen, is for the rules to say."""
+        """The live reading. Whether a refusal was due is for the rules to say."""
         new, uninherited = data.reading(name, reading), dict.fromkeys([*VALUES, "dataset"], "")
         seen = self.wait(40, lambda: (read := self.operator.read_context(lab, node, old))["status"] not in (None, 503) and read)
         outcome = self.save(lab, node, new, {**converted(name), **uninherited, "seen": seen, "replace": old["deposit"]}, accepted=(200, 201, 409))

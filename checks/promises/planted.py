@@ -313,7 +313,7 @@ def a_replacement(h, ask):
     assert not ask["scope"]
     about = ask["body"]["coverage"]
     return next((retired, old, h.number_of[name]) for name, (lab, old) in h.replacements.old.items()
-                if name in h.replacements.confirmed and not h.replacements.went_to_last_release(name) and h.number_of[name] not in h.removal_sent[lab]
+                if name in h.replacements.confirmed and h.number_of[name] not in h.removal_sent[lab]
                 and old in (retired := about["retired"].get(lab, ())) and h.number_of[name] <= about["covered"].get(lab, 0)
                 and (lab, old) not in h.replacements.withdrawals)
 

@@ -76,9 +76,7 @@ def erasing(h):
             continue
         due = [each for lab, nodes in h.labs.items() if node in nodes for each in withdrawn[lab] if each["got"] < look["began"] - ERASING]
         tags = set(look.get("contexts", ())) - handed_on
-        lab = next(lab for lab, nodes in h.labs.items() if node in nodes)
-        if kept := [each["number"] for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in tags
-                    and not h.replacements.may_have_left_a_context(lab, each["number"], since, look["at"])]:
+        if kept := [each["number"] for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in tags]:
             yield "CON-4", "a healthy node keeps a withdrawn deposit's context", look["at"], f"{node} holds those of {kept[:9]}"
         for where, kept in (("log", [each for each in due if each["digest"] in look["files"]]),
                             ("index", [each for each in due if data.marker(each["name"])[1][:MARKER_LETTERS] in look["markers"]])):

@@ -9,7 +9,6 @@ from .spans import FRESH, NEVER, RECOVERY
 
 BESIDE = "a replacement was searched beside the reading that it replaces"
 COPY_TAKEN = "a file with a scan of a withdrawn deposit was saved"
-TOO_EARLY = "a replacement was saved below level 17, or beside a node of the last release"
 SAVED, REFUSED = (200, 201), (400, 409, 412, 428)
 
 
@@ -115,20 +114,12 @@ class Replacements:
     def went_to_last_release(self, name):
         return any(any(self.runs_last_release(each["node"], each["began"], each["got"])) for each in self.tries.get(name, ()))
 
-    def may_have_left_a_context(self, lab, number, start, end):
-        """0.4.0 keeps the context that a refused replacement has inherited, and a lab sweeps those only once all its nodes are new."""
-        is_stray = any(name not in self.confirmed and self.went_to_last_release(name) for name in self.rivals.get((lab, number), ()))
-        return is_stray and any(any(self.runs_last_release(node, start, end)) for node in self.h.labs[lab])
-
     def may_be_refused(self, each):
         """With 409. A lab that refused every replacement would keep all the other rules."""
         h, nodes, start, end = self.h, self.h.labs[each["lab"]], each["began"] - FRESH, each["got"]
         own = [fault for fault in h.faults(start, end) if nodes & set(fault["nodes"])]
         may_be_lost = len(nodes) == 1 and any(fault.get("disk") for fault in own)
-        may_be_early = h.layout.get("has_last_release") and (
-            not any(raised["got"] < start for raised in h.of("level")) or own or h.in_outage(start, end)
-            or any(any(self.runs_last_release(node, start, end)) for node in nodes))
-        return bool(each["why"] == "unrelated" or self.is_contested(each["name"], end) or may_be_lost or may_be_early)
+        return bool(each["why"] == "unrelated" or self.is_contested(each["name"], end) or may_be_lost)
 
 
 def one_reading(h, ask, live, after):
@@ -141,8 +132,7 @@ def one_reading(h, ask, live, after):
         names = [h.names[deposit] for deposit in searched]
         is_passing = ask["stream"] != "sweep" and all(
             all_of.old.get(name) == before and began < all_of.confirmed.get(name, NEVER) + FRESH for before, name in zip(searched, names[1:]))
-        if not (is_passing and all(map(all_of.went_to_last_release, names[1:]))):  # A lab that stays on 0.4.0 keeps its bugs.
-            yield "REP-1", BESIDE if is_passing else "a run stayed doubled", got, f"{names[0]} is searched as {[number for _, number in searched]}"
+        yield "REP-1", BESIDE if is_passing else "a run stayed doubled", got, f"{names[0]} is searched as {[number for _, number in searched]}"
     for run in np.flatnonzero((counts == 0) & (got < ends) & h.oracle.searched(about["covered"], {}, after)[firsts]):
         readings = all_of.readings[run]
         lab, count = readings[0][0], about["covered"][readings[0][0]]
@@ -181,17 +171,7 @@ def refusals(h):
             yield "REP-4", "a file replaced a deposit with which it shares no scan", at, f"{name} is {lab}'s deposit {number}"
 
 
-def levels(h):
-    all_of = h.replacements
-    for name, tries in all_of.tries.items() if h.layout.get("has_last_release") else ():
-        if name in h.number_of and not all_of.went_to_last_release(name):
-            start, end = h.first_sent[name], max(each["got"] + RECOVERY * (each["status"] is None) for each in tries)
-            has_old_node = any(all(all_of.runs_last_release(node, start, end)) for node in h.labs[tries[0]["lab"]])
-            if has_old_node or not any(raised["began"] < end for raised in h.of("level")):
-                yield "REP-5", TOO_EARLY, end, f"{name} at {tries[-1]['node']}"
-
-
-CHECKS = [receipts, copies, refusals, levels]
+CHECKS = [receipts, copies, refusals]
 
 
 def counted(h):
@@ -204,6 +184,6 @@ def counted(h):
 
 
 def gaps(h):
-    needed = ["replacements", "contested replacements", "refused replacements"] + ["copies of withdrawn scans"] * (not h.layout.get("has_last_release"))
+    needed = ["replacements", "contested replacements", "refused replacements", "copies of withdrawn scans"]
     counts = counted(h)
     yield from (f"the record has no {what}" for what in needed if not counts[what])
