@@ -24,9 +24,10 @@ pub struct Joined {
 }
 
 impl Joined {
-    /// The gateways that the node's [`Handover`] waits for, unless it is over or the operator ends it.
-    pub async fn awaited_gateways(&self, is_stopped: bool) -> anyhow::Result<Option<Unconfirmed>> {
-        let NodeConfig { net: files, directory: replicas, .. } = NodeConfig::load(&self.config)?;
+    /// Those that the node's [`Handover`] waits for, unless it is over or the operator ends it.
+    pub async fn awaited_nodes(&self, is_stopped: bool) -> anyhow::Result<Option<Unconfirmed>> {
+        let NodeConfig { net: files, directory: replicas, role, .. } =
+            NodeConfig::load(&self.config)?;
         let handover = Handover::of_key(&files);
         if is_stopped {
             handover.end().context("cannot end the handover")?;
@@ -36,13 +37,17 @@ impl Joined {
         }
         let endpoint = Endpoint::new(&files)?;
         Hearing::new(&endpoint, &replicas).ask().await;
-        Ok(handover.review(&DirectoryClient::new(endpoint, replicas)).await)
+        Ok(handover.review(&DirectoryClient::new(endpoint, replicas), peers_of(&role)).await)
     }
 
     /// Erases the copy from which a `join` that was cut short would show the token again.
     pub fn token_was_shown(&self) -> io::Result<()> {
         fs::remove_file(self.config.with_file_name(UNSHOWN_TOKEN))
     }
+}
+
+fn peers_of(role: &RoleConfig) -> usize {
+    if let RoleConfig::Lab(lab) = role { lab.peers.len() } else { 0 }
 }
 
 /// What `join` found in the folder, and so what it did.
@@ -241,8 +246,7 @@ async fn join_again(
             check_reachable(invitation, &lab.http_listen)?;
         }
     }
-    let peers = if let RoleConfig::Lab(lab) = &role { lab.peers.len() } else { 0 };
-    let credentials = match application.submit(invitation, guest, peers, &files).await {
+    let credentials = match application.submit(invitation, guest, peers_of(&role), &files).await {
         Err(error) if error.to_string().ends_with(ALREADY_USED) => {
             application.abandon()?;
             return Err(error);

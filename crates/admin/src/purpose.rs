@@ -54,6 +54,8 @@ pub(crate) fn nodes_with_several_keys<'a>(
 /// What is known of one lab's name.
 pub(crate) struct Standing {
     pub is_member: bool,
+    /// That machine may still run, whether or not its node has got a new key.
+    pub has_revoked_key: bool,
     contact: Option<String>,
     is_contact_shared: bool,
     live: Vec<Identity>,
@@ -74,8 +76,9 @@ impl Standing {
         let is_contact_shared =
             roster.labs.iter().any(|it| it.name != lab && Some(&it.contact) == contact.as_ref());
         let all_revoked = roster.revoked();
+        let has_revoked_key = all_revoked.has_key_of(lab, &keys);
         let (revoked, live) = keys.into_iter().partition(|key| all_revoked.covers(key));
-        Ok(Standing { is_member, contact, is_contact_shared, live, revoked })
+        Ok(Standing { is_member, has_revoked_key, contact, is_contact_shared, live, revoked })
     }
 
     /// Whether `contact` tells this lab from all others.
@@ -90,11 +93,6 @@ impl Standing {
     pub fn nodes_beside(&self, node: &str) -> Vec<String> {
         let names = self.live.iter().map(|key| key.name.clone()).filter(|name| name != node);
         Vec::from_iter(BTreeSet::from_iter(names))
-    }
-
-    /// Whether some node has been revoked, and has got no new key.
-    pub fn has_revoked_node(&self) -> bool {
-        self.revoked.iter().any(|key| self.live_keys_of(&key.name).is_empty())
     }
 
     /// Whether `contact` is given, and is not this lab's.

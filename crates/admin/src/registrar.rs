@@ -131,8 +131,10 @@ impl Registrar {
         let (peers, request) =
             peer_count::detach(request).context("the request names no count of peers")?;
         let (certificate, revoked_in) = self.redeem(guest, peers, request).await?;
-        let Some(era) = revoked_in else { return Ok(certificate) };
-        Ok(match self.await_revocation(guest, era).await {
+        let Some((era, has_other_nodes)) = revoked_in else { return Ok(certificate) };
+        // Only the new key can ask whether the node's peers have heard.
+        let to_ask = (has_other_nodes && peers > 1).then(Unconfirmed::new);
+        Ok(match self.await_revocation(guest, era).await.or(to_ask) {
             Some(nodes) => unconfirmed::attach(&nodes, &certificate),
             None => certificate,
         })
@@ -154,13 +156,14 @@ impl Registrar {
         Some(nodes)
     }
 
-    /// The certificate, and if it may follow a revoked key, the directory's era before the invitation was used.
+    /// The certificate, and if it may follow a revoked key, the directory's era before the invitation was used
+    /// and whether the lab has other nodes.
     async fn redeem(
         &self,
         guest: &Identity,
         peers: usize,
         request: &str,
-    ) -> anyhow::Result<(String, Option<Era>)> {
+    ) -> anyhow::Result<(String, Option<(Era, bool)>)> {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         // The guest is sent the error, and the parser's would quote the file.
@@ -176,8 +179,9 @@ impl Registrar {
         let is_new_key = purpose == Purpose::NewKey;
         // A further node may take the place of one that was revoked under another name.
         let standing = self.folder.standing_of(&stub.terms.lab, &roster, &self.directory).await?;
-        let follows_a_key = is_new_key || standing.has_revoked_node();
+        let follows_a_key = is_new_key || standing.has_revoked_key;
         let era = if follows_a_key { Some(self.directory.era().await?) } else { None };
+        let era = era.map(|era| (era, !standing.nodes_beside(&stub.terms.node).is_empty()));
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok((earlier.certificate, era));
@@ -290,12 +294,11 @@ fn require_the_lab_that_was_meant(
     Ok(())
 }
 
-/// Nodes may have joined since the invitation was written.
+/// Nodes may have joined since the invitation was written, or since the folder was backed up.
 fn require_peers(terms: &InvitationTerms, peers: usize, standing: &Standing) -> anyhow::Result<()> {
     let others = standing.nodes_beside(&terms.node);
-    let is_live = !standing.live_keys_of(&terms.node).is_empty();
     ensure!(
-        is_live || peers >= others.len(),
+        peers >= others.len(),
         "{} already has other nodes ({}), so give --peer-listen, and a --peer for each, or list them \
          in the node.toml that this node already has. If one is gone for good, ask the administrator to revoke it",
         terms.lab,

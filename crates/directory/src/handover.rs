@@ -1,5 +1,5 @@
 //! A *handover* lasts from the moment a lab's node gets a new key until every gateway has shut its
-//! earlier keys out. Meanwhile the old machine may still answer for the lab, so the lab must stay as
+//! earlier keys out, and in a lab of three its other nodes too. Meanwhile the old machine may still answer for the lab, so the lab must stay as
 //! that machine knows it.
 //!
 //! A file beside the new key says that the handover is open. `join` writes it before the key, and
@@ -43,11 +43,11 @@ impl Handover {
         }
     }
 
-    /// Asks with the new key, and ends the handover if it can. Otherwise it returns the gateways that
+    /// Asks with the new key, and ends the handover if it can. Otherwise it returns the nodes that
     /// are awaited, or the registrar's list if the directory does not say.
-    pub async fn review(&self, directory: &DirectoryClient) -> Option<Awaited> {
+    pub async fn review(&self, directory: &DirectoryClient, peers: usize) -> Option<Awaited> {
         let unconfirmed = self.unconfirmed()?;
-        match directory.gateways_lacking_revocations(unconfirmed.clone()).await {
+        match directory.unaware_of_revocations(unconfirmed.clone(), peers).await {
             Ok(awaited) if awaited.is_empty() => {
                 if let Err(error) = self.end() {
                     tracing::warn!(file = ?self.file, %error, "cannot note that the handover is over");
@@ -59,7 +59,7 @@ impl Handover {
     }
 }
 
-/// What an operator is told while a handover waits for these gateways.
+/// What an operator is told while a handover waits for these nodes.
 pub fn describe_handover(awaited: &Awaited) -> String {
     let who = match Vec::from_iter(awaited.iter().map(String::as_str)).join(", ") {
         names if names.is_empty() => "some gateways".to_owned(),
@@ -67,7 +67,7 @@ pub fn describe_handover(awaited: &Awaited) -> String {
     };
     format!(
         "the machine that this node replaces may still answer through {who}, so the lab confirms no \
-         change. Stop that machine and run `spectramesh lab settle --old-machine-is-stopped`. In a \
-         mesh at level 17 or later, you may instead wait until it is shut out there"
+         change. Stop that machine and run `spectramesh lab settle --old-machine-is-stopped`, or \
+         wait until it is shut out there"
     )
 }

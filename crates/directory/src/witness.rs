@@ -27,6 +27,11 @@ impl Seen {
         self.removals.extend(removals);
     }
 
+    /// One hash of each cannot tell whether the longer includes the shorter.
+    fn may_have_forked(&self) -> bool {
+        self.histories.iter().filter(|it| it.deposits > 0).count() > 1
+    }
+
     fn sightings(&self) -> impl Iterator<Item = Sighting> {
         let removals = self.removals.iter().copied().map(Sighting::Removal);
         self.histories.iter().copied().map(Sighting::Deposits).chain(removals)
@@ -62,7 +67,8 @@ impl Witness {
             .into_iter()
             .for_each(|(lab, it)| doubts.entry(lab).or_default().add([it], vec![]));
         removals.into_iter().for_each(|(lab, all)| doubts.entry(lab).or_default().add([], all));
-        Witness { doubts, losses, ..Witness::default() }
+        let unjudged = doubts.iter().filter(|it| it.1.may_have_forked()).map(|it| *it.0).collect();
+        Witness { doubts, unjudged, losses, ..Witness::default() }
     }
 
     pub fn memories(&self) -> Memories {
@@ -77,8 +83,7 @@ impl Witness {
             self.accepted_since.retain(|loss| loss.lab != lab);
             let doubts = self.doubts.entry(lab).or_default();
             doubts.add(seen.histories, seen.removals);
-            let counts = BTreeSet::from_iter(doubts.histories.iter().map(|it| it.deposits));
-            self.unjudged.extend((counts.len() < doubts.histories.len()).then_some(lab));
+            self.unjudged.extend(doubts.may_have_forked().then_some(lab));
         }
         self.confirmed.clear();
     }
@@ -251,5 +256,36 @@ mod tests {
             witness.doubted().count()
         });
         assert_eq!(doubted, [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_lab_with_two_histories_is_withheld_whatever_their_lengths_and_after_a_restart() {
+        let (mut witness, mut longer, mut first) = (Witness::default(), page_with(3), page_with(2));
+        (longer.labs[0].history.hash, longer.labs[0].is_confirmed) = ([8; 8], false);
+        first.labs[0].is_confirmed = false;
+        for mut page in [page_with(2), longer] {
+            witness.on_rewind();
+            witness.on_page(&mut page);
+        }
+        let restarted = Witness::new(witness.memories(), Losses::default());
+        for mut witness in [witness, restarted] {
+            witness.on_rewind();
+            witness.on_page(&mut first.clone());
+            assert_eq!((witness.doubted().count(), witness.questions().len()), (1, 0));
+            witness.on_page(&mut page_with(2));
+            witness.on_verdicts(&witness.questions(), &[]);
+            assert_eq!(witness.doubted().count(), 0);
+        }
+    }
+
+    #[test]
+    fn a_lab_that_has_only_been_forgotten_is_pinned_and_not_withheld() {
+        let (mut witness, mut empty) = (Witness::default(), page_with(0));
+        empty.labs[0].is_confirmed = false;
+        for mut page in [page_with(2), empty.clone(), empty] {
+            witness.on_rewind();
+            witness.on_page(&mut page);
+            assert_eq!((witness.doubted().count(), page.labs[0].deposits), (0, 2));
+        }
     }
 }

@@ -39,7 +39,10 @@ pub fn ailments(lab: &Lab) -> Vec<Ailment> {
     let hangs = storage.watch.check().err();
     let all = [
         report.has_left.then(|| Ailment::new(Cause::Left, Refusal::Left)),
-        reason_to_hold_changes(&lab.driver).map(|text| Ailment::new(Cause::Handover, text)),
+        // While no peer answers, one that seems dropped may only have a new address.
+        reason_to_hold_changes(&lab.driver)
+            .filter(|_| !status.lacks_peer || storage.old_machines.open_handover().is_some())
+            .map(|text| Ailment::new(Cause::Handover, text)),
         hangs.map(|_| Ailment::new(Cause::DiskHangs, "its disk hangs, and so it refuses deposits")),
         report.cannot_erase.as_ref().map(|reason| {
             let summary = "a withdrawn deposit cannot be erased";
@@ -62,6 +65,12 @@ pub fn ailments(lab: &Lab) -> Vec<Ailment> {
         storage.writes.failure().map(|reason| {
             let summary = "its disk takes no writes, and so it refuses deposits";
             Ailment::new(Cause::DiskFails, summary).detailed(format!("{summary}: {reason}"))
+        }),
+        report.cannot_save_tip.as_ref().map(|reason| {
+            let summary = "it cannot write its tip beside its policy, and so confirms no change";
+            let step = "mend that disk, or set `policy_file` to a place that the node can write";
+            Ailment::new(Cause::DiskFails, summary)
+                .detailed(format!("{summary} ({reason}); {step}"))
         }),
         lab.link_health.problem().map(|text| Ailment::new(Cause::NoLeaf, text)),
         unready(&status),

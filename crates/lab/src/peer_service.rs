@@ -16,7 +16,7 @@ use crate::machine::{Event, Request, Response};
 use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::replication::{budgets, notices, withdrawn_hashes};
 use crate::storage::disk_watch::DiskHangs;
-use crate::unlisted_nodes::has_dropped_another;
+use crate::unlisted_nodes::{has_dropped_another, is_unlisted};
 
 const MAX_LINKS: usize = 128;
 /// Apart from the curators' parsers, so that a peer's small deposit waits for no large one here.
@@ -60,7 +60,7 @@ pub async fn serve(
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let service = service.clone();
         tokio::spawn(async move {
-            match service.answer_all(link).await {
+            match service.answer_all(link, &caller.name).await {
                 LinkError::Connection(_) | LinkError::Silent | LinkError::Withheld => {}
                 error => tracing::warn!(%error, "could not answer a peer"),
             }
@@ -70,15 +70,15 @@ pub async fn serve(
 }
 
 impl PeerService {
-    async fn answer_all(&self, mut link: PeerLink) -> LinkError {
+    async fn answer_all(&self, mut link: PeerLink, caller: &str) -> LinkError {
         loop {
-            if let Err(error) = self.answer(&mut link).await {
+            if let Err(error) = self.answer(&mut link, caller).await {
                 return error;
             }
         }
     }
 
-    async fn answer(&self, link: &mut PeerLink) -> Result<(), LinkError> {
+    async fn answer(&self, link: &mut PeerLink, caller: &str) -> Result<(), LinkError> {
         let storage = self.driver.storage();
         match link.next_question(IDLE).await? {
             Message::Compare(theirs, name_key, _) => {
@@ -86,12 +86,14 @@ impl PeerService {
                 // It may wait for the ledger's write.
                 let answer =
                     self.while_disk_works(link, 0, self.driver.request(Request::Compare(*theirs)));
-                let Ok(Response::Compared(own)) = answer.await else {
+                let Ok(Response::Compared(mut own)) = answer.await else {
                     unreachable!("a comparison is always answered")
                 };
+                own.is_saved &= !is_unlisted(&self.driver, caller);
                 link.send(Message::Compare(own, storage.names.keys.own, storage.memory.capacity()))
                     .await
             }
+            Message::Offer(..) if is_unlisted(&self.driver, caller) => Err(LinkError::Withheld),
             // The sender's record may be one that a restore has undone. So it is not heeded.
             Message::Offer(digest, _recorded) => self.keep(link, digest).await,
             Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {

@@ -11,16 +11,45 @@ use crate::storage::old_machines::{Caller, REVIEW_EVERY};
 /// Those of the lab's `others` that this node's `peers` leave out. A peer that has never answered
 /// has no name here, so it is among them if any other is.
 pub fn beyond_peers(driver: &Driver, mut others: Vec<String>) -> Vec<String> {
-    let named = driver.query(|machine| machine.peer_names());
+    let named =
+        Vec::from_iter(driver.query(|machine| machine.names_at_peers()).into_iter().flatten());
     others.retain(|name| !named.contains(name));
     if others.len() + named.len() > driver.peers().len() { others } else { Vec::new() }
 }
 
 /// The nodes that have dialled this one, and that its `peers` leave out.
 pub fn unlisted_callers(driver: &Driver) -> Vec<Caller> {
-    let mut callers = driver.storage().old_machines.callers();
-    let names = beyond_peers(driver, callers.keys().cloned().collect());
-    names.iter().filter_map(|name| callers.remove(name)).collect()
+    let callers = driver.storage().old_machines.callers().into_values();
+    unlisted_among(
+        callers.collect(),
+        &peer_addresses(driver),
+        driver.query(|it| it.names_at_peers()),
+    )
+}
+
+/// A silent address stands for the caller that last answered there. Only one that has never answered
+/// can be at an address of which nothing is known.
+fn unlisted_among(
+    mut callers: Vec<Caller>,
+    peers: &[String],
+    mut names: Vec<Option<String>>,
+) -> Vec<Caller> {
+    callers.retain(|it| !names.contains(&Some(it.key.name.clone())));
+    for (name, address) in names.iter_mut().zip(peers).filter(|it| it.0.is_none()) {
+        let place = callers.iter().position(|it| it.address.as_ref() == Some(address));
+        *name = place.map(|it| callers.remove(it).key.name);
+    }
+    let unknown = names.iter().filter(|it| it.is_none()).count();
+    if callers.iter().filter(|it| it.address.is_none()).count() <= unknown {
+        callers.retain(|it| it.address.is_some());
+    }
+    callers
+}
+
+/// Such a `caller` must not count this node as its second copy. The nodes that this one lists may
+/// vouch without either of the two.
+pub fn is_unlisted(driver: &Driver, caller: &str) -> bool {
+    unlisted_callers(driver).iter().any(|it| it.key.name == caller)
 }
 
 fn peer_addresses(driver: &Driver) -> Vec<String> {
@@ -63,18 +92,18 @@ fn could_vouch_without_a_change(peers_then: &[String], peers_now: &[String]) -> 
     !peers_then.is_empty() && (peers_now.is_empty() || !has_only_shrunk)
 }
 
-/// Notes which callers are listed, and forgets each unlisted one once every gateway has shut it out.
+/// Notes which callers are listed, and forgets each unlisted one once all that could count on it have shut it out.
 pub async fn review_callers_forever(driver: Arc<Driver>, directory: DirectoryClient) {
     let peers = peer_addresses(&driver);
     loop {
-        let names = driver.query(|machine| machine.peer_names());
+        let names = driver.query(|machine| machine.names_at_peers());
         if driver.storage().old_machines.note_listed(&names, &peers) {
             driver.storage().blocking(|disk| disk.old_machines.save_callers()).await;
         }
         let mut revoked = unlisted_callers(&driver);
         revoked.retain(|caller| directory.endpoint().has_shut_out(&caller.key));
         if !revoked.is_empty()
-            && let Ok(awaited) = directory.gateways_lacking_revocations([].into()).await
+            && let Ok(awaited) = directory.unaware_of_revocations([].into(), peers.len()).await
             && awaited.is_empty()
         {
             driver.storage().blocking(move |disk| disk.old_machines.forget_callers(&revoked)).await;
@@ -94,5 +123,29 @@ mod tests {
         assert_eq!([("bc", "b"), ("bcd", "d"), ("", "")].map(is_feared), [false; 3]);
         let others = [("b", ""), ("bc", ""), ("b", "c"), ("bc", "d"), ("bc", "bd"), ("b", "b")];
         assert_eq!(others.map(is_feared), [true; 6]);
+    }
+
+    #[test]
+    fn a_silent_address_excuses_no_caller_that_has_answered_at_another() {
+        // Each caller's name and its address, and each of the peers with the name that has answered there.
+        let unlisted = |callers: &[(&str, Option<&str>)], peers: &[(&str, Option<&str>)]| {
+            let callers = callers.iter().map(|(name, address)| Caller {
+                key: net::Identity::lab(*name, spectra::LabId(0), "hill"),
+                listed_among: Vec::new(),
+                address: address.map(String::from),
+            });
+            let (peers, names): (Vec<_>, _) = peers
+                .iter()
+                .map(|(address, name)| (address.to_string(), name.map(String::from)))
+                .unzip();
+            let all = unlisted_among(callers.collect(), &peers, names);
+            String::from_iter(all.into_iter().map(|it| it.key.name))
+        };
+        let (b, c, new) = (("b", Some("1")), ("c", Some("2")), ("n", None));
+        assert_eq!(unlisted(&[b, c], &[("2", Some("c")), ("3", None)]), "b");
+        assert_eq!(unlisted(&[b, c], &[("1", None)]), "c");
+        assert_eq!(unlisted(&[b, new], &[("1", None)]), "n");
+        assert_eq!(unlisted(&[b, new], &[("1", None), ("3", None)]), "");
+        assert_eq!(unlisted(&[b, c], &[("3", Some("b")), ("2", None)]), "");
     }
 }

@@ -264,4 +264,11 @@ impl Revoked {
             || identity.full_name().is_some_and(|name| is_below(&name))
             || identity.lab_id().is_some_and(|lab| self.labs.contains(&lab))
     }
+
+    /// Whether it ends some key of this lab, be that among the `known` or not.
+    pub fn has_key_of(&self, lab: &str, known: &[Identity]) -> bool {
+        let is_own = |key: &&Identity| key.lab.as_ref().is_some_and(|(_, name)| name == lab);
+        known.iter().filter(is_own).any(|key| self.covers(key))
+            || self.names.keys().any(|name| name.split_once('/').is_some_and(|it| it.1 == lab))
+    }
 }

@@ -14,6 +14,9 @@ const DEFAULT_FOLDER: &str = "/dev/shm";
 /// Each takes a page of memory.
 const MOST_KEPT: usize = 512;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
+/// Linux gives the machine's own namespaces these inodes.
+const FIRST_PID_NAMESPACE: u64 = 0xEFFF_FFFC;
+const FIRST_IPC_NAMESPACE: u64 = 0xEFFF_FFFF;
 
 /// Nothing if it is turned off or cannot be had. The replica then only waits more often.
 pub fn open(node: &NodeConfig, config: &DirectoryConfig) -> Option<WitnessFile> {
@@ -21,21 +24,39 @@ pub fn open(node: &NodeConfig, config: &DirectoryConfig) -> Option<WitnessFile> 
     if memory.as_os_str().is_empty() {
         return None;
     }
-    let file = fs::read(&node.net.authority).context("cannot read the authority's certificate");
-    let name = |authority: Vec<u8>| format!("{:.24}-{}", blake3::hash(&authority), config.slot);
-    match file.and_then(|authority| claim(memory, &name(authority))) {
-        Ok(file) => Some(WitnessFile { file, outlasts_a_stop }),
-        Err(error) => {
-            let (folder, error) = (memory.display(), format!("{error:#}"));
+    let (authority, folder, slot) = (node.net.authority.clone(), memory.to_owned(), config.slot);
+    let renew = move || {
+        let authority = fs::read(&authority).context("cannot read the authority's certificate");
+        let name = authority.map(|it| format!("{:.24}-{slot}", blake3::hash(&it)));
+        let warn = |error: &anyhow::Error| {
+            let (folder, error) = (folder.display(), format!("{error:#}"));
             tracing::warn!(%folder, error, "cannot use `witness_dir`, and goes on without it");
-            None
-        }
-    }
+        };
+        name.and_then(|name| claim(&folder, &name)).inspect_err(warn).ok()
+    };
+    let outlasts_a_stop = match ends_with_a_container(memory, Path::new("/proc")) {
+        true => || false,
+        false => is_machine_staying_up as fn() -> bool,
+    };
+    Some(WitnessFile { file: renew()?, outlasts_a_stop, renew: Box::new(renew) })
 }
 
-/// A container's memory ends with its first process. A machine that shuts down bars logins first.
-fn outlasts_a_stop() -> bool {
+/// A machine that shuts down bars logins first.
+fn is_machine_staying_up() -> bool {
     std::process::id() != 1 && !Path::new("/run/nologin").exists()
+}
+
+/// A container has process ids of its own. Its runtime gives it memory of its own together with a
+/// namespace for that. Other tools only mount it, after the container's `proc`.
+fn ends_with_a_container(memory: &Path, proc: &Path) -> bool {
+    let is_apart = |kind, first| {
+        fs::metadata(proc.join("self/ns").join(kind)).is_ok_and(|it| it.ino() != first)
+    };
+    let is_older = || -> io::Result<bool> {
+        Ok(fs::metadata(memory)?.created()? < fs::metadata(proc)?.modified()?)
+    };
+    is_apart("pid", FIRST_PID_NAMESPACE)
+        && (is_apart("ipc", FIRST_IPC_NAMESPACE) || !is_older().unwrap_or(false))
 }
 
 fn claim(memory: &Path, name: &str) -> anyhow::Result<File> {
@@ -86,5 +107,15 @@ mod tests {
         let folder = fs::read_dir(memory.path()).unwrap().next().unwrap().unwrap().path();
         fs::set_permissions(folder, fs::Permissions::from_mode(0o777)).unwrap();
         assert!(refusal(memory.path()).contains("other users"));
+    }
+
+    #[test]
+    fn new_memory_ends_with_any_process_that_has_process_ids_apart() {
+        let proc = tempfile::tempdir().unwrap();
+        fs::create_dir_all(proc.path().join("self/ns")).unwrap();
+        let memory = tempfile::tempdir_in(DEFAULT_FOLDER).unwrap();
+        assert!(!ends_with_a_container(memory.path(), proc.path()));
+        fs::write(proc.path().join("self/ns/pid"), "").unwrap();
+        assert!(ends_with_a_container(memory.path(), proc.path()));
     }
 }

@@ -68,10 +68,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Placement { dir: arguments.dir, data_dir: arguments.data_dir, is_listen_given, lab };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let joined = runtime.block_on(admin::join(invitation, placement))?;
-    let awaited = runtime.block_on(joined.awaited_gateways(arguments.old_machine_is_stopped))?;
+    let awaited = runtime.block_on(joined.awaited_nodes(arguments.old_machine_is_stopped))?;
     drop(runtime);
-    if let Some(gateways) = &awaited {
-        eprintln!("warning: this node has joined, but {}.", directory::describe_handover(gateways));
+    if let Some(nodes) = &awaited {
+        eprintln!("warning: this node has joined, but {}.", directory::describe_handover(nodes));
     }
 
     let path = joined.config.display();

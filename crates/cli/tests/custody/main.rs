@@ -6,6 +6,7 @@ mod contexts;
 mod copies;
 mod depositing;
 mod disks;
+mod dropped_nodes;
 mod hashes;
 mod hostile;
 mod index;

@@ -369,3 +369,32 @@ async fn a_further_node_follows_a_first_invitation_that_was_written_again() {
     office.admit("hill --contact ada@hill.example", "first");
     office.operator.run(&join("further", &format!("second {PEERS}")));
 }
+
+#[tokio::test]
+async fn a_folder_from_before_the_second_node_gets_no_new_key_until_it_lists_that() {
+    let office @ Office { operator, .. } = &Office::open().await;
+    office.admit("hill", "first");
+    office.admit("hill --node hill-2 --add-node", &format!("second {PEERS}"));
+    office.invite("hill --node hill --replace", "move");
+    assert!(operator.fail(&join("move", "first")).contains("node.toml"));
+    assert_eq!(office.are_live(["first"]).await, [true]);
+    let listed = r#"peer_listen = "127.0.0.1:2"
+peers = ["127.0.0.1:1"]"#;
+    let config = office.read("first/node.toml").replace("peers = []", listed);
+    fs::write(operator.path("first/node.toml"), config).unwrap();
+    assert!(operator.run(&join("move", "first")).contains("new key"));
+}
+
+#[tokio::test]
+async fn a_further_node_waits_for_the_handover_of_a_node_that_has_its_new_key() {
+    let mut office = Office::open().await;
+    office.admit("hill", "old");
+    let names = office.operator.mesh.nodes().map(|it| it.1.name.clone());
+    let gateway = names.filter(|it| it.starts_with("gateway")).last().unwrap();
+    office.operator.mesh.kill(&gateway);
+    let further = format!("further {PEERS}");
+    for (terms, place) in [("hill --replace", "new"), ("hill --node b --add-node", &further)] {
+        office.invite(terms, "last");
+        assert!(office.operator.fail(&join("last", place)).contains("may still answer through"));
+    }
+}

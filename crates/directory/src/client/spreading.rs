@@ -15,11 +15,14 @@ use crate::{Cursor, DirectoryError, Era, LastCheckIn};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A keeper that still checks in is only busy, as with the records of a large sheet.
 const MORE_FOR_A_SLOW_DISK: u32 = 6;
+/// A lab's node checks in every 4 s.
+const WAIT_FOR_A_LABS_NODES: Duration = Duration::from_secs(6);
 
 /// The nodes that are not known to have heard of a removal, by name.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Unheard {
-    /// Every gateway has it. For a retirement, it is also enough that every node of the lab does.
+    /// Every gateway has it. For a retirement, it is also enough that every node of the lab does,
+    /// unless the lab has a revoked key.
     pub have_hits_stopped: bool,
     pub gateways: BTreeSet<String>,
     pub lab_nodes: BTreeSet<String>,
@@ -54,6 +57,8 @@ impl DirectoryClient {
         };
         let (latest, roster) = tokio::try_join!(in_era(), self.roster())?;
         let (revoked, began) = (roster.revoked(), Instant::now());
+        // A gateway that lacks the retirement may lack that revocation too, and ask the old machine.
+        let needs_gateways = retired_at.is_some_and(|lab| revoked.has_key_of(lab, certified));
         loop {
             let mut check_ins = self.last_check_ins().await;
             check_ins.retain(|seen| !revoked.covers(&seen.node));
@@ -62,10 +67,11 @@ impl DirectoryClient {
                 self.awaited_to_save(latest),
                 self.ask_of_keepers(KeeperCall::SilentGateways(latest, began.elapsed()))
             )?;
-            let unheard = Unheard {
+            let mut unheard = Unheard {
                 keepers,
                 ..unheard_among(&certified, &check_ins, silent, retired_at, latest)
             };
+            unheard.have_hits_stopped &= !needs_gateways || unheard.gateways.is_empty();
             if unheard.is_settled() {
                 return Ok(unheard);
             }
@@ -76,6 +82,36 @@ impl DirectoryClient {
                 return in_era().await.map(|_| unheard);
             }
             sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Those through which a revoked machine of the certificate's lab may still answer: the
+    /// [gateways](Self::gateways_lacking_revocations), and the node's `peers` if they vouch in pairs.
+    pub async fn unaware_of_revocations(
+        &self,
+        named: Awaited,
+        peers: usize,
+    ) -> Result<Awaited, DirectoryError> {
+        let gateways = self.gateways_lacking_revocations(named).await?;
+        if peers < 2 || !gateways.is_empty() {
+            return Ok(gateways);
+        }
+        let (latest, began, own) =
+            (self.cursor().await?, Instant::now(), self.endpoint().identity());
+        loop {
+            let mut others = self.own_lab().await?.check_ins;
+            others.retain(|seen| seen.node.role == Role::Lab && seen.node.name != own.name);
+            let aware = others.extract_if(.., |seen| has_heard(seen, latest));
+            let aware = BTreeSet::from_iter(aware.map(|seen| seen.node.name));
+            if aware.len() >= peers {
+                return Ok(Awaited::new());
+            }
+            if began.elapsed() >= WAIT_FOR_A_LABS_NODES {
+                let silent = Awaited::from_iter(others.into_iter().map(|seen| seen.node.name));
+                let unknown = (aware.len() + silent.len() < peers).then(|| "a silent peer".into());
+                return Ok(silent.into_iter().chain(unknown).collect());
+            }
+            sleep(5 * LOOK_EVERY).await;
         }
     }
 
@@ -102,13 +138,17 @@ impl DirectoryClient {
         Ok(self.cursor().await?.era)
     }
 
-    /// How far the directory has got. For administrators.
+    /// How far the directory has got. For administrators and labs.
     pub async fn cursor(&self) -> Result<Cursor, DirectoryError> {
         match self.call(Request::Cursor).await? {
             Reply::Cursor(cursor) => Ok(cursor),
             _ => Err(out_of_turn()),
         }
     }
+}
+
+fn has_heard(seen: &LastCheckIn, latest: Cursor) -> bool {
+    seen.heard.era == latest.era && seen.heard.revision >= latest.revision
 }
 
 /// Check-ins go by names and are soon forgotten. The keepers' panel knows each of the `silent_gateways` by its key.
@@ -119,9 +159,7 @@ fn unheard_among(
     lab: Option<&str>,
     latest: Cursor,
 ) -> Unheard {
-    let has_heard = |seen: &&LastCheckIn| {
-        seen.heard.era == latest.era && seen.heard.revision >= latest.revision
-    };
+    let has_heard = |seen: &&LastCheckIn| has_heard(seen, latest);
     // With whether all have heard, which a kind of node that nobody knows of has not.
     let unheard = |is_meant: &dyn Fn(&&Identity) -> bool| {
         let known = certified.iter().copied().chain(check_ins.iter().map(|seen| &seen.node));

@@ -258,7 +258,8 @@ impl Core {
         }
     }
 
-    /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.
+    /// Shuts revoked nodes out of this replica, wakes those that wait to hear, and does the other small
+    /// things that are due several times a second. Never returns.
     pub async fn spread_revocations(&self) {
         let mut shut_out_at = Cursor::default();
         loop {
@@ -266,6 +267,7 @@ impl Core {
             let (revoked, latest) = {
                 let state = &self.machine.read().state;
                 self.endpoint.level().hear(state.level());
+                self.recent_cursors.note(state.cursor());
                 // Labs wake with the aggregators, since a lab's own departure is news to its nodes.
                 let latest = [Role::Aggregator, Role::Gateway].map(|role| {
                     (role, Cursor { revision: state.last_revocation(role), ..state.cursor() })
@@ -273,6 +275,7 @@ impl Core {
                 let seen = std::mem::replace(&mut shut_out_at, latest[0].1);
                 ((seen != shut_out_at).then(|| state.shut_out()), latest)
             };
+            self.log.witness().keep_in_place();
             if let Some(revoked) = revoked {
                 self.endpoint.shut_out(revoked);
             }

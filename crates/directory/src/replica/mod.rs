@@ -7,6 +7,7 @@ mod check_ins;
 mod compaction;
 mod comparing;
 mod disk_watch;
+mod early_numbers;
 mod erasing;
 mod findings;
 mod glances;
@@ -109,6 +110,8 @@ pub struct WitnessFile {
     pub file: std::fs::File,
     /// Whether it will still be there after a stop that happens now. A wrong guess loses nothing.
     pub outlasts_a_stop: fn() -> bool,
+    /// Makes it anew, after somebody has deleted it.
+    pub renew: Box<dyn Fn() -> Option<std::fs::File> + Send>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -143,7 +146,8 @@ impl Replica {
         let opened = tokio::task::spawn_blocking(move || storage::open(&folder)).await;
         let (log, machine) = opened.map_err(std::io::Error::other)??;
         let outlasts_a_stop = witness.as_ref().map(|it| it.outlasts_a_stop);
-        if let Some(WitnessFile { file, .. }) = witness {
+        if let Some(WitnessFile { file, renew, .. }) = witness {
+            log.witness().renew_with(renew);
             log.witness().consult(file, log.end().filter(|_| !log.was_dropped()))?;
         }
         let listing = machine.clone();
@@ -181,6 +185,7 @@ impl Replica {
             hopeful_until: Mutex::new(Instant::now()),
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
+            recent_cursors: Default::default(),
             registry: Mutex::default(),
             probation: probation::Probation::new(config.head_start),
             keepers: Default::default(),
@@ -330,6 +335,7 @@ struct Core {
     hopeful_until: Mutex<Instant>,
     notes: Mutex<Notes>,
     check_ins: CheckIns,
+    recent_cursors: early_numbers::RecentCursors,
     registry: Mutex<Registry>,
     probation: probation::Probation,
     keepers: keepers::Keepers,

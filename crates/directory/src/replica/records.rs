@@ -109,6 +109,7 @@ impl Core {
         if let Some(number) = self.machine.read().state.trim(lab, era, &mut change) {
             return Ok(number);
         }
+        self.await_witnesses(lab, &change).await?;
         self.machine.read().state.refuse_lost_number(lab, &change)?;
         match change {
             LabChange::Publish(_) | LabChange::Leave | LabChange::Start | LabChange::Bar(_) => {

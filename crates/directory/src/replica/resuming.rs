@@ -40,7 +40,7 @@ impl Core {
     /// Raft has stopped. It never leaves two witnesses, since each could give the name back.
     pub async fn say_farewell(&self) -> Option<()> {
         let is_lasting = self.farewells.witness_outlasts_a_stop.is_some_and(|asks| asks());
-        (!is_lasting || !self.log.witness().has_file()).then_some(())?;
+        (!is_lasting || !self.log.witness().keep_in_place()).then_some(())?;
         let RaftInstance { id, era, .. } = self.instance();
         let farewell = Farewell { id, era: *era.get()?, end: self.log.end()? };
         let witness = self.leader()?.slot();

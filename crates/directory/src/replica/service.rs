@@ -157,7 +157,9 @@ impl Core {
                 Ok(Reply::Researchers(self.machine.read().state.researchers()))
             }
             Request::Cursor => {
-                require_admin(caller, "administer the mesh")?;
+                if caller.role != Role::Lab {
+                    require_admin(caller, "administer the mesh")?;
+                }
                 self.catch_up().await?;
                 Ok(Reply::Cursor(self.machine.read().cursor()))
             }

@@ -3,7 +3,7 @@
 use spectra::LabId;
 
 use super::{LabChange, State};
-use crate::{DirectoryError, Loss, LossMark, Losses, Revocation, Sighting};
+use crate::{Cursor, DirectoryError, Loss, LossMark, Losses, Revocation, Sighting};
 
 /// A lab with so many records of losses may add no more, so it cannot fill the state with them.
 const MAX_OWN_LOSSES: usize = 512;
@@ -11,6 +11,11 @@ const MAX_OWN_LOSSES: usize = 512;
 impl State {
     pub fn losses_of(&self, id: LabId) -> Vec<(Loss, LossMark)> {
         self.revocations.losses_of(id)
+    }
+
+    pub(crate) fn was_confirmed_by(&self, id: LabId, then: Cursor) -> bool {
+        let confirmed_at = self.labs.get(&id).and_then(|lab| lab.confirmed_at);
+        then.era == self.eras.current && confirmed_at.is_some_and(|it| it <= then.revision)
     }
 
     pub(crate) fn has_found(&self, loss: Loss) -> bool {

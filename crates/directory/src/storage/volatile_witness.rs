@@ -8,7 +8,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,7 @@ struct State {
     floor: Option<LogId>,
     /// With none, the names last only as long as this process.
     file: Option<File>,
+    renew: Option<Box<dyn Fn() -> Option<File> + Send>>,
 }
 
 #[derive(Default)]
@@ -87,8 +88,19 @@ impl VolatileWitness {
         state.save()
     }
 
-    pub fn has_file(&self) -> bool {
-        self.state().file.is_some()
+    pub fn renew_with(&self, renew: Box<dyn Fn() -> Option<File> + Send>) {
+        self.state().renew = Some(renew);
+    }
+
+    /// Says whether the next process can find the file. systemd deletes it when its user logs out.
+    pub fn keep_in_place(&self) -> bool {
+        let mut state = self.state();
+        if state.file.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() == 0)) {
+            state.file = state.renew.as_ref().and_then(|renew| renew());
+            // After a failure the file stays in use, so the log's next write must mend it or fail too.
+            return state.save().is_ok() && state.file.is_some();
+        }
+        state.file.is_some()
     }
 
     /// Before the log's file is written.

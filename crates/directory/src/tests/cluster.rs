@@ -115,6 +115,10 @@ impl Cluster {
         cluster
     }
 
+    pub fn witness_path(&self, slot: usize) -> PathBuf {
+        self.folder.path().join(format!("witness-{slot}-{}", self.machines[slot]))
+    }
+
     pub fn data_dir(&self, slot: usize) -> PathBuf {
         self.folder.path().join(format!("data-{slot}"))
     }
@@ -135,10 +139,21 @@ impl Cluster {
         let endpoint = with_newest(self.newest[slot], &endpoint);
         let data_dir = self.data_dir(slot);
         let witness = (self.machines[slot] > 0).then(|| {
-            let path = self.folder.path().join(format!("witness-{slot}-{}", self.machines[slot]));
-            let mut options = fs::File::options();
-            let file = options.read(true).write(true).create(true).open(path).unwrap();
-            WitnessFile { file, outlasts_a_stop: self.outlasts_a_stop }
+            let path = self.witness_path(slot);
+            let renew = move || {
+                fs::File::options()
+                    .read(true)
+                    .write(true)
+                    .create(true)
+                    .truncate(false)
+                    .open(&path)
+                    .ok()
+            };
+            WitnessFile {
+                file: renew().unwrap(),
+                outlasts_a_stop: self.outlasts_a_stop,
+                renew: Box::new(renew),
+            }
         });
         let opened =
             runtime.spawn(async move { Replica::open(config, endpoint, &data_dir, witness).await });

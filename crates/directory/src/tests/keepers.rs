@@ -381,6 +381,22 @@ async fn a_gateway_confirms_no_removal_for_its_namesake() {
 }
 
 #[tokio::test]
+async fn a_removal_waits_for_a_gateway_that_has_lost_its_seat_before_this_leaders_time() {
+    let mut mesh = Mesh::start(3, Duration::ZERO).await;
+    mesh.stop_keepers(2).await;
+    let gone = mesh.keepers[2].endpoint.identity().serial;
+    restart_all(&mut mesh.cluster, None).await;
+    persist(|| mesh.admin.roster()).await;
+    persist(|| mesh.admin.give_up_silent_keepers()).await;
+    let era = persist(|| mesh.admin.era()).await;
+    let unheard = || persist(|| mesh.admin.wait_until_heard(era, None, &[], Duration::ZERO));
+    mesh.revoke(7, FOR_EVER).await;
+    assert!(unheard().await.gateways.contains("keeper-2"));
+    mesh.revoke(gone, FOR_EVER).await;
+    eventually_ok(async || unheard().await.have_hits_stopped).await;
+}
+
+#[tokio::test]
 async fn a_lab_that_a_restore_forgot_comes_back_with_its_contact() {
     let mut mesh = Mesh::start(1, Duration::ZERO).await;
     let backup = mesh.back_up().await;
@@ -488,4 +504,26 @@ async fn a_notice_tells_a_keeper_the_name_of_a_researcher_and_no_lab() {
         };
         assert_eq!(news.notices.concat().windows(8).any(|it| it == b"lovelace"), may_know);
     }
+}
+
+#[tokio::test]
+async fn a_handover_in_a_lab_of_three_waits_for_both_other_nodes() {
+    let mesh = Mesh::start(1, Duration::ZERO).await;
+    let node = |name, generation| {
+        mesh.cluster
+            .client(&Identity { generation, ..Identity::lab(name, spectra::LabId(0), "lab-0") })
+    };
+    let hear = async |node: &DirectoryClient| {
+        let check_in = |cursor| node.check_in(NodeStatus::default(), cursor, Duration::ZERO);
+        let cursor = persist(|| check_in(Cursor::default())).await.cursor;
+        persist(|| check_in(cursor)).await;
+    };
+    let (new, b, c) = (node("a", 1), node("b", 0), node("c", 0));
+    let unaware = async |peers| persist(|| new.unaware_of_revocations([].into(), peers)).await;
+    hear(&b).await;
+    eventually_ok(async || unaware(1).await.is_empty()).await;
+    hear(&c).await;
+    assert_eq!(Vec::from_iter(unaware(2).await), ["b"]);
+    hear(&b).await;
+    assert!(unaware(2).await.is_empty());
 }

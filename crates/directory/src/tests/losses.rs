@@ -97,3 +97,22 @@ fn a_lab_that_awaits_its_verdict_stays_withheld_when_the_directory_restarts() {
         assert!(witness.doubted().eq([LabId(0)]));
     }
 }
+
+#[tokio::test]
+async fn after_a_restore_a_new_number_waits_for_what_the_gateways_have_seen() {
+    for is_lost in [true, false] {
+        let cluster = Cluster::start(1, 1000).await;
+        let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));
+        record(&lab, 1).await;
+        persist(|| gateway.report_loss()).await;
+        let nothing = Restoration { first: 2, confirms: true, ..Restoration::default() };
+        persist(|| lab.restore(nothing.clone(), 1)).await;
+        let seen = Sighting::Deposits(history_of(1..=1 + u32::from(is_lost)));
+        let report = async {
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            gateway.review_losses(&[Loss::suspected(LabId(0), seen)]).await.unwrap()
+        };
+        let early = settled(|| lab.record_deposit_since(RecordBasis::default(), deposit(9)));
+        assert_eq!(tokio::join!(early, report).0.ok(), (!is_lost).then_some(2));
+    }
+}

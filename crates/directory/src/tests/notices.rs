@@ -172,6 +172,29 @@ async fn a_silent_gateway_and_a_silent_node_of_the_lab_are_named_though_the_othe
     );
 }
 
+#[tokio::test]
+async fn a_labs_nodes_cannot_stand_in_for_the_gateways_once_it_has_had_a_key_revoked() {
+    let far = Identity::node(Role::Gateway, "far");
+    let old = Identity { serial: 7, ..Identity::lab("old", LabId(0), "lab-0") };
+    for is_old_one_known in [true, false] {
+        let cluster = Cluster::start(1, 1000).await;
+        let (admin, lab) = (cluster.admin(), cluster.lab(0));
+        record(&lab, 1).await;
+        match is_old_one_known {
+            true => persist(|| admin.revoke_certificate(old.serial)).await,
+            false => persist(|| admin.revoke_name("old/lab-0", 1, Vec::new())).await,
+        }
+        persist(|| admin.retire_deposit("lab-0", 1)).await;
+        let check_in = |cursor| lab.check_in(NodeStatus::default(), cursor, Duration::ZERO);
+        check_in(persist(|| check_in(Cursor::default())).await.cursor).await.unwrap();
+        let (era, known) = (persist(|| admin.era()).await, [far.clone(), old.clone()]);
+        let known = &known[..1 + usize::from(is_old_one_known)];
+        let unheard = admin.wait_until_heard(era, Some("lab-0"), known, Duration::ZERO).await;
+        let unheard = unheard.unwrap();
+        assert!(unheard.lab_nodes.is_empty() && !unheard.have_hits_stopped, "{unheard:?}");
+    }
+}
+
 fn retirements(posted: &PostedNotice) -> RetirementNotice {
     let Notice::Retirements(notice) = &posted.notice else { panic!("{:?}", posted.notice) };
     notice.clone()

@@ -142,3 +142,14 @@ async fn a_replica_that_tells_the_leader_leaves_no_second_witness() {
     cluster.restart(&[(follower, Some(&as_left)), (down, None)]).await;
     assert_wait_for(&mut cluster, leader).await;
 }
+
+#[tokio::test]
+async fn a_witness_that_is_deleted_is_made_again() {
+    let (mut cluster, [_, follower, down]) = three().await;
+    cluster.kill(down).await;
+    std::fs::remove_file(cluster.witness_path(follower)).unwrap();
+    let is_back = || std::fs::read(cluster.witness_path(follower)).is_ok_and(|it| !it.is_empty());
+    eventually("the witness is back", || is_back().then_some(())).await;
+    cluster.restart(&[(follower, None)]).await;
+    assert_eq!(record(&cluster.lab(0), 2).await, 2);
+}

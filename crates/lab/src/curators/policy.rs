@@ -1,5 +1,6 @@
 //! `GET` and `PATCH /v1/policy`, for the lab's curators.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use search::{Permission, PolicyEdit, SightingsFor};
 
 use super::context::CuratorApi;
 use crate::machine::{Refusal, Request, Response};
+use crate::unlisted_nodes::{beyond_peers, unlisted_callers};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -90,7 +92,10 @@ pub async fn change(
     let addresses = unreached.into_iter().map(|peer| api.driver.peers()[peer].address.clone());
     let handover = api.driver.storage().old_machines.open_handover();
     let replaced = handover.map(|_| "the machine that this one replaces".to_owned());
-    let untold = Vec::from_iter(addresses.chain(unlisted.into_iter().flatten()).chain(replaced));
+    // The directory leaves out a revoked node, of which a gateway that is cut off may not know.
+    let dropped = unlisted_callers(&api.driver).into_iter().map(|it| it.key.name);
+    let names = BTreeSet::from_iter(unlisted.into_iter().flatten().chain(dropped));
+    let untold = Vec::from_iter(addresses.chain(names).chain(replaced));
     let status = if untold.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
     Ok((status, Json(LabPolicy { unrecorded, ..describe(&api, untold) })))
 }
@@ -98,7 +103,7 @@ pub async fn change(
 /// The lab's nodes that this one's `peers` leave out, or nothing if the directory does not say.
 async fn unlisted_nodes(api: &CuratorApi) -> Option<Vec<String>> {
     let asking = tokio::time::timeout(WAIT_FOR_DIRECTORY, api.directory.other_nodes());
-    Some(crate::unlisted_nodes::beyond_peers(&api.driver, asking.await.ok()?.ok()?))
+    Some(beyond_peers(&api.driver, asking.await.ok()?.ok()?))
 }
 
 /// `DELETE /v1/policy/losses`.

@@ -107,4 +107,6 @@ pub struct OperatorReport {
     pub cannot_erase: Option<String>,
     /// Why a restart would forget a part of the policy that is in force.
     pub cannot_save_policy: Option<String>,
+    /// Why the node confirms no change.
+    pub cannot_save_tip: Option<String>,
 }

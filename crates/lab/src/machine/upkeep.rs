@@ -246,6 +246,7 @@ impl Upkeep {
             cannot_catch_up: self.cannot_catch_up(services).cloned(),
             cannot_erase: self.cannot_erase(services),
             cannot_save_policy: services.policy.failure(),
+            cannot_save_tip: services.tip.failure().cloned(),
         }
     }
 

@@ -22,6 +22,9 @@ pub struct Caller {
     pub key: Identity,
     /// This node's `peers` when it was last among them. Empty if it never was.
     pub listed_among: Vec<String>,
+    /// The one of those at which it answered.
+    #[serde(default)]
+    pub address: Option<String>,
 }
 
 pub struct OldMachines {
@@ -69,9 +72,9 @@ impl OldMachines {
     }
 
     /// Returns once the handover is over.
-    pub async fn see_handover_through(&self, directory: &DirectoryClient) {
+    pub async fn see_handover_through(&self, directory: &DirectoryClient, peers: usize) {
         while self.awaited.lock().is_some() {
-            let awaited = self.handover.review(directory).await;
+            let awaited = self.handover.review(directory, peers).await;
             let is_open = awaited.is_some();
             {
                 // The operator may have ended it meanwhile.
@@ -100,17 +103,23 @@ impl OldMachines {
         let mut callers = self.callers.lock();
         let is_new = callers.get(&key.name).is_none_or(|known| known.key != *key);
         if is_new {
-            callers.insert(key.name.clone(), Caller { key: key.clone(), listed_among: Vec::new() });
+            let caller = Caller { key: key.clone(), listed_among: Vec::new(), address: None };
+            callers.insert(key.name.clone(), caller);
         }
         is_new
     }
 
-    /// Likewise, for the callers of these `names`, which have answered at some of the `peers`.
-    pub fn note_listed(&self, names: &[String], peers: &[String]) -> bool {
+    /// Likewise, for the callers of these `names`, each of which has answered at its place in `peers`.
+    pub fn note_listed(&self, names: &[Option<String>], peers: &[String]) -> bool {
         let mut is_new = false;
-        for caller in self.callers.lock().values_mut() {
-            if names.contains(&caller.key.name) && caller.listed_among != peers {
-                (caller.listed_among, is_new) = (peers.to_vec(), true);
+        for (name, caller) in self.callers.lock().iter_mut() {
+            let place = names.iter().position(|it| it.as_ref() == Some(name));
+            let address = place.map(|it| &peers[it]);
+            if address.is_some()
+                && (caller.listed_among != peers || caller.address.as_ref() != address)
+            {
+                (caller.listed_among, caller.address) = (peers.to_vec(), address.cloned());
+                is_new = true;
             }
         }
         is_new

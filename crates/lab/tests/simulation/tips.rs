@@ -17,13 +17,24 @@ impl World {
     }
 
     /// File 1 is saved, and all that is done `afterwards` is lost.
-    fn lose(&mut self, afterwards: fn(&mut World)) {
+    pub fn lose(&mut self, afterwards: fn(&mut World)) {
         self.save([1]);
         let (backup, earlier) = self.back_up_all();
         afterwards(self);
         self.go_back_with_tips(backup, earlier);
         (0..self.nodes.len()).for_each(|node| self.start_node(node));
         self.run_until(|world| world.directory.page(0).unwrap().is_confirmed);
+    }
+
+    /// No node answers by deposit 1's context until it is given again.
+    pub fn expect_lost_context(&mut self) {
+        for _ in 0..1000 {
+            let mut running = self.nodes.iter().flat_map(|node| &node.running);
+            assert!(running.all(|it| it.machine.lease().contexts_heard.is_none()));
+            self.run_for(ms(10));
+        }
+        self.give_first_deposit("human");
+        assert!(self.first_machine().lease().contexts_heard.is_some());
     }
 }
 
@@ -60,13 +71,7 @@ fn a_lost_withdrawal_is_on_record_before_the_lab_is_confirmed() {
 fn no_node_answers_by_a_context_whose_correction_is_lost() {
     for mut world in worlds() {
         world.lose(|world| drop(world.give_first_deposit("mouse")));
-        for _ in 0..1000 {
-            let mut running = world.nodes.iter().flat_map(|node| &node.running);
-            assert!(running.all(|it| it.machine.lease().contexts_heard.is_none()));
-            world.run_for(ms(10));
-        }
-        world.give_first_deposit("human");
-        assert!(world.first_machine().lease().contexts_heard.is_some());
+        world.expect_lost_context();
     }
 }
 

@@ -4,7 +4,7 @@ use directory::{Command, LabChange};
 use library::Digest;
 use search::Reason;
 use spectra::LabId;
-use spectramesh_lab::machine::{DepositName, Fact, Mark, Request};
+use spectramesh_lab::machine::{DepositName, Fact, Request};
 
 use crate::disk::Disk;
 use crate::files::{self, PRECURSORS, digest};
@@ -503,16 +503,15 @@ fn two_numbers_that_were_never_published_need_no_operator() {
 
 #[test]
 fn a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one() {
-    let mut seen = 0;
-    for mut world in labs_of_three() {
+    for (mut world, case) in labs_of_three().zip(0..) {
         world.directory.begin_era();
         world.run_for(ms(5000));
-        world.late_tips = ms(3000);
+        (world.late_tips, world.nodes[0].is_tip_unwritable) = (ms(3000), case % 2 == 1);
         world.deposit(0, digest(9));
         world.run_for(ms(10_000));
-        world.late_tips = ms(0);
-        let is_distrust = |it: &Fact| matches!(it, Fact::Marked(Mark::TipUnsaved(..)));
-        seen += u32::from(world.nodes[0].disk.ledger.iter().any(is_distrust));
+        (world.late_tips, world.nodes[0].is_tip_unwritable) = (ms(0), false);
+        world.run_for(ms(2000));
+        assert!(world.nodes[0].tip.as_ref().is_some_and(|it| it.published.deposits == 1));
         world.lose_the_first_nodes_record();
         world.run_for(ms(12_000));
         world.deposit(1, digest(2));
@@ -522,7 +521,6 @@ fn a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one() {
         world.start_lab();
         world.await_recovery();
     }
-    assert!(seen > 0, "the scene did not come about");
 }
 
 #[test]

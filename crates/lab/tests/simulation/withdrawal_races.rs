@@ -115,7 +115,7 @@ fn a_withdrawal_does_not_succeed_by_another_that_then_loses_against_a_replacemen
     for mut world in labs_of(2..=2).take(3000) {
         world.reply_to(0, withdrawal(1));
         world.run_for(ms(2000));
-        (world.late_tips, world.prompt_node, world.has_been_slow) = (ms(1500), Some(0), true);
+        (world.late_tips, world.prompt_node) = (ms(1500), Some(0));
         let [start, early, late] =
             [0..200, 250..650, 20..120].map(|it| world.random.random_range(it));
         let (link, tip) = (world.link_to_file(1), world.nodes[1].tip.clone());

@@ -54,8 +54,8 @@ impl Retirement {
         } else {
             eprintln!(
                 "warning: the retirement is recorded, but its hits may go on. {names} Each hears by \
-             itself once it is connected again. Stop those gateways or those nodes if you cannot wait, \
-             or repeat this command to check."
+             itself once it is connected again. If you cannot wait, stop those gateways, or those nodes \
+             and any machine of {lab} that was revoked or replaced. Repeat this command to check."
             );
         }
         Ok(removal::exit_code(&unheard))

@@ -158,7 +158,8 @@ fn of_unreached(LabPolicy { unreached_nodes, .. }: &LabPolicy) -> Option<String>
             "the change is saved, but these nodes of the lab could not be told: {}. Each gets it as \
              soon as it reaches another node. Stop any of them that runs and cannot, because it \
              still follows the old policy. One that has a name here, and no address, is missing from \
-             this node's `peers`: add it, or have the administrator revoke it if it is gone for good.",
+             this node's `peers`: add it. If it is gone for good, have the administrator revoke it, or \
+             run `spectramesh lab settle --old-machine-is-stopped` once it is stopped.",
             unreached_nodes.join(", ")
         )
     })
@@ -174,9 +175,9 @@ fn of_unheard(BlockSpread { heard_by_all, unheard_nodes }: &BlockSpread) -> Opti
     };
     (!heard_by_all).then(|| {
         format!(
-            "the block is saved, but {who}. A node that has not heard gives no hits, but can still \
-             show a blocked researcher where the lab has no precursor. It hears by itself once it is \
-             connected again. Repeat this command to check."
+            "the block is saved, but {who}. One that has not heard gets no hits from a node of the lab \
+             that has the block, but can still show a blocked researcher where the lab has no precursor. \
+             It hears by itself once it is connected again. Repeat this command to check."
         )
     })
 }

@@ -144,31 +144,30 @@ impl Heard {
                 && self.saving(keeper, revision, now) == Standing::Awaited
                 && self.last_heard(keeper).is_none_or(|last| last.elapsed() > so_long)
         };
-        // Silence may have cost it its seat.
-        let may_still_run = |(keeper, voice): &(&Keeper, &Voice)| {
-            voice.left().is_none()
-                && voice.last.elapsed() < DROPPED_AFTER
-                && self.successors(keeper, now).all(|(_, next)| next.last < voice.last)
-        };
-        let heard = self.voices.iter().filter(may_still_run).map(|(keeper, _)| keeper.clone());
-        let known = self.panels(now).all.into_iter().flatten().chain(heard);
+        let unseated = self.ever_known(now).filter(|it| self.left(it).is_none()).cloned();
+        let known = self.panels(now).all.into_iter().flatten().chain(unseated);
         known.filter(is_silent).map(|it| it.name).collect()
     }
 
-    /// Every gateway counts until it is revoked or has a successor, since silence may have cost it its
-    /// seat. So does each of the `named` that has never been heard, unless its name is revoked.
-    pub fn gateways_lacking(&self, mut named: Awaited, now: &Applied) -> Awaited {
+    /// A keeper counts until it is revoked or has a successor, since silence may have cost it its seat.
+    fn ever_known<'a>(&'a self, now: &'a Applied) -> impl Iterator<Item = &'a Keeper> {
         let known = BTreeSet::from_iter(now.state.ever_seated().chain(self.voices.keys()));
+        known.into_iter().filter(move |keeper| {
+            let last = self.last_heard(keeper);
+            self.successors(keeper, now).all(|(_, next)| Some(next.last) < last)
+        })
+    }
+
+    /// Each of the `named` that has never been heard counts too, unless its name is revoked.
+    pub fn gateways_lacking(&self, mut named: Awaited, now: &Applied) -> Awaited {
         named.retain(|name| {
-            known.iter().all(|it| it.name != *name) && !now.state.has_revoked_name(name)
+            now.state.ever_seated().chain(self.voices.keys()).all(|it| it.name != *name)
+                && !now.state.has_revoked_name(name)
         });
         let is_lacking = |keeper: &&Keeper| {
-            let last = self.last_heard(keeper);
-            keeper.is_gateway
-                && self.saving(keeper, now.state.revision(), now) == Standing::Awaited
-                && self.successors(keeper, now).all(|(_, next)| Some(next.last) < last)
+            keeper.is_gateway && self.saving(keeper, now.state.revision(), now) == Standing::Awaited
         };
-        known.into_iter().filter(is_lacking).map(|it| it.name.clone()).chain(named).collect()
+        self.ever_known(now).filter(is_lacking).map(|it| it.name.clone()).chain(named).collect()
     }
 
     pub fn awaited_to_save(&self, revision: u64, now: &Applied) -> Awaited {

@@ -30,7 +30,7 @@ impl Admission {
         services: &mut Services,
         turn: &mut Turn,
     ) -> Option<Result<(), Refusal>> {
-        let Services { inventory, peers, reconciler, .. } = services;
+        let Services { inventory, peers, reconciler, tip, .. } = services;
         if inventory.ledger().has_left() {
             return Some(Err(Refusal::Left));
         }
@@ -39,6 +39,9 @@ impl Admission {
         }
         if !is_open {
             return turn.has_reached(self.deadline).then_some(Err(Refusal::NotReconciled));
+        }
+        if tip.failure().is_some() {
+            return Some(Err(Refusal::TipUnsaved));
         }
         if inventory.unnumbered.backlog() >= MAX_UNCOMMITTED {
             return Some(Err(Refusal::Backlog));

@@ -5,8 +5,7 @@
 //! 2. The directory is then seen to have it still. Otherwise other nodes could have confirmed a
 //!    restored directory without it, just before step 1. This read also tells the node if the
 //!    administrator has retired the deposit.
-//!
-//! Meanwhile the node saves its [tip](crate::machine::tip).
+//! 3. The node's [tip](crate::machine::tip), which it has begun to write meanwhile, has it.
 
 use std::time::{Duration, Instant};
 
@@ -16,26 +15,22 @@ use crate::machine::ledger_copies::{LedgerCopies, Needed};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
-use crate::machine::tip::{distrust_tips, is_distrust_unsaved};
 use crate::machine::turn::Turn;
 
 /// Outlasts a change of the directory's leader.
 pub const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
-/// The disk of the node's key may hang, and nothing else of a deposit needs it.
-const TIP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Confirmation {
     copies: LedgerCopies,
     checked: Option<(Ticket, Instant)>,
     tip: Ticket,
-    tip_by: Option<Instant>,
 }
 
 impl Confirmation {
     pub fn begin(needed: Needed, services: &mut Services, turn: &Turn) -> Confirmation {
         let Services { inventory, saver, peers, .. } = services;
         let copies = LedgerCopies::begin(needed, inventory.ledger(), saver, peers, turn);
-        Confirmation { copies, checked: None, tip: services.tip.ticket(), tip_by: None }
+        Confirmation { copies, checked: None, tip: services.tip.ticket() }
     }
 
     /// A refusal is worded for a deposit.
@@ -53,21 +48,15 @@ impl Confirmation {
         if let Err(error) = reconciler.outcome(checked, deadline, turn)? {
             return Some(Err(Refusal::Directory(error)));
         }
+        // A lab that has left writes no tip, and is never searched again.
+        if inventory.ledger().has_left() {
+            return Some(Ok(()));
+        }
         // No tip is written until the node knows the era of its numbers, which is not the disk's fault.
-        let awaits_era = reconciler.era().is_none() && !inventory.ledger().has_left();
-        if awaits_era && !services.tip.is_over(self.tip) {
-            self.tip_by = None;
-            return turn.has_reached(deadline).then_some(Err(Refusal::NotReconciled));
-        }
-        let tip_by = *self.tip_by.get_or_insert(turn.after(TIP_TIMEOUT));
-        if !services.tip.is_over(self.tip) {
-            let ledger = inventory.ledger_mut();
-            turn.has_reached(tip_by).then(|| distrust_tips(ledger.published(), ledger))?;
-        }
-        match is_distrust_unsaved(inventory.ledger()) {
-            true => saver.is_failing().then_some(Err(Refusal::Unsaved)),
-            false => Some(Ok(())),
-        }
+        services.tip.outcome(self.tip, turn).or_else(|| {
+            let is_late = !services.tip.is_writing() && turn.has_reached(deadline);
+            is_late.then_some(Err(Refusal::NotReconciled))
+        })
     }
 }
 

@@ -1,0 +1,51 @@
+//! Nodes that the rest of their lab has taken out of `peers`.
+
+use std::fs;
+
+use crate::lab::*;
+
+/// Restarts the `node` without the `other` among its peers.
+fn drop_from_peers(lab: &mut Lab, node: &str, other: &str) {
+    let path = lab.mesh.folder.config(node);
+    let read = |path| fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap();
+    let (mut config, others) = (read(path.clone()), read(lab.mesh.folder.config(other)));
+    let peers = config["role"]["lab"]["peers"].as_array_mut().unwrap();
+    peers.retain(|it| *it != others["role"]["lab"]["peer_listen"]);
+    lab.reboot(node, |_| fs::write(path, config.to_string()).unwrap());
+}
+
+#[tokio::test]
+async fn a_dropped_node_finds_no_second_copy_and_the_other_two_go_on() {
+    let ([a, b, c], mut lab) = (NODES, Lab::of_nodes(3).await);
+    assert_eq!(lab.curator(c).deposit(1).await, 1);
+    drop_from_peers(&mut lab, a, c);
+    drop_from_peers(&mut lab, b, c);
+    assert_eq!(lab.curator(a).deposit(2).await, 2);
+    assert_eq!(lab.curator(b).deposit(3).await, 3);
+    lab.curator(c).await_holding(3).await;
+    assert!(lab.curator(c).is_refused(4).await.contains("`peers`"));
+    assert_eq!(lab.curator(c).delete("deposits/1").await, 503);
+}
+
+#[tokio::test]
+async fn a_change_of_policy_names_a_dropped_node_that_is_revoked_until_it_is_called_stopped() {
+    let ([a, b, _], mut lab) = (NODES, Lab::of_nodes(2).await);
+    assert_eq!(lab.curator(b).deposit(1).await, 1);
+    let gateways =
+        lab.mesh.nodes().map(|it| it.1.name.clone()).filter(|it| it.starts_with("gateway"));
+    let gateway = gateways.last().unwrap();
+    lab.mesh.kill(&gateway);
+    lab.mesh.kill(b);
+    lab.mesh.directory().unwrap().revoke_name(b, 1, Vec::new()).await.unwrap();
+    drop_from_peers(&mut lab, a, b);
+    let curator = lab.curator(a);
+    let restrict = async |code, budget| {
+        let output = curator.command(&format!("policy budget {budget}")).output().await.unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        if output.status.code() == Some(code) { Ok(said) } else { Err(said) }
+    };
+    eventually(async || curator.get("/v1/deposits").await.map_err(|it| format!("{it:?}"))).await;
+    assert!(restrict(3, 20).await.unwrap().contains(b));
+    assert_eq!(curator.delete("old-machines").await, 200);
+    eventually(async || restrict(0, 10).await).await;
+}
