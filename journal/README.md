@@ -90,6 +90,9 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [founding.md](founding.md) | Founding a mesh from one file |
 | [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
 | [releasing-0.3.md](releasing-0.3.md) | The old guides against the new release, the old folders, the wheel, and what was not tried |
+| [guards-for-a-change-of-nodes.md](guards-for-a-change-of-nodes.md) | Five holes that a change of a lab's nodes opened, and how each was closed without a level |
+| [what-a-tip-has.md](what-a-tip-has.md) | Why a node waits for its tip, and which contexts and withdrawals that has |
+| [dropping-0-4-0.md](dropping-0-4-0.md) | What went with level 16, and what stays |
 | [dropping-0-3-0.md](dropping-0-3-0.md) | Ending twelve bugs by refusing an old release, and still opening its disks |
 | [levels.md](levels.md) | Rolling upgrades: where the level lives, the second build for CI, sample bytes, and the folders of old releases |
 | [wire-versions.md](wire-versions.md) | How two nodes agree on a version |

@@ -960,3 +960,7 @@ These follow [the rule for changes](named-and-seen.md). Nobody else has checked 
 | The lab's simulation | It runs at level 18, and its uploads say what they have seen in place of a link. Its curator gives the same answers as before for a reading that was called off (TC7), which `recognise` now reports otherwise. The test of a keeping asks `refuse_unseen`, and also requires the refusal without the header |
 | `chaos` | Its `revive=0` sends the header |
 | The promise check's curators | A correction and a replacement first read the context's version. 412 and 428 are allowed only where another correction of that run, or the deposit's withdrawal, may have come between. A correction that was never sent, or got 412, may no longer take effect, which is stricter |
+| The directory's tests of levels and bars | They use levels 17 and 18, and both dropped levels | The same assertions. No second reader yet |
+| The promise check, with `--upgrade-from` | It has no excuses for the last release, sends copies of withdrawn scans, and lacks REP-5. With `--mishaps`, an old binary must refill and no longer refuse, since level 18 has no format of the log | Stricter, but for the rule about a release that is refused now. No second reader yet |
+| Five probes of meshes with nodes of 0.4.0, and the old invitation in `serving_mesh_at_a_dropped_level_is_refused` | Deleted. Three other probes take 0.5.0 as the old release. `index_of_040_is_built_again` stops the mesh and does not go back, and JN15's probe plays the clone | Such nodes are refused, which a probe shows. `an_invitation_that_0_3_0_wrote_is_refused_and_replaces_no_key` stays. No second reader yet |
+| The simulation's receipts, and `a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one` | No receipt may come before its tip, and a full disk fails the tip too. The scene also fails a tip, and expects it to be written in the end, where it expected a mark. Its planted bug is now a confirmation without a tip | Stricter. No second reader yet |

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from .client import Reply, call, text_at
+from .folders import copy_folder
 from .launcher import Ended, run
 from .machine import BINARY
 from .manual_mesh import ManualMesh
@@ -117,7 +118,7 @@ class OperatedMesh(ManualMesh):
 
     def back_up(self, name: str = "backup") -> None:
         shutil.copytree(self.folder / "directory-0/data", self.folder / name / "directory", ignore=shutil.ignore_patterns("*.draft", ".*"))
-        shutil.copytree(self.admin_folder, self.folder / name / "admin")
+        copy_folder(self.admin_folder, self.folder / name / "admin")
 
     def restore_directory(self, name: str = "backup") -> None:
         self.stop(*self.replicas)

@@ -1,6 +1,6 @@
 # JN10: After a restore of whole machines, an early upload gets the number of another receipt
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,18 +10,20 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 The era opens before the gateways have reported what they saw.
 
-## Proposed fix
-
-Give no new number in a new era until the keepers have reported that lab's count.
-
 ## As the tester of suspected losses staged it
 
 - **Promise.** SAVE-4, and the contract: "a recorded number never changes its content."
 - **It takes** one restore of a lab's whole machine and the directory, and a sender that keeps trying, as `lab watch` does. No gateway has a fault.
 - **What happens.** Two files have receipts for number 2, with no loss accepted. The lab is `damaged` only afterwards.
-- **Fix.** Give no new number in a new era until the gateways that have checked in have had their doubts about that lab judged.
-- **Probe.** `early_upload_takes_a_receipts_number.py`. The half about a gateway that restarts is shown by `gateway_covers_the_longer_history.py alike restart`: 40 of 40 answers are `complete` without the deposit, and none without `restart`. The gateway's file must keep that the lab is withheld.
+
+## Fix
+
+In an era in which a node has reported a restore, a replica holds a call for a new number until the lab has been confirmed for 5 s (`replica/early_numbers.rs`). By then each running gateway has had its doubts judged. The call waits and is not refused, so a deposit that comes early only takes longer. A gateway that restarts meanwhile withholds the lab, by the fix of [W563](W563-gateway-trusts-the-longer-history.md). If no gateway that saw the deposit runs in those seconds, the number can still be given again, which is [K56](K56-loss-that-no-gateway-saw.md).
+
+## Cost
+
+After a restore, a lab's first deposit takes up to 5 s longer. So does one in the first 5 s of a replica that starts in that era.
 
 ## Tests
 
-[`early_upload_takes_a_receipts_number`](../../checks/probes/storage/early_upload_takes_a_receipts_number.py) is expected to fail.
+`after_a_restore_a_new_number_waits_for_what_the_gateways_have_seen`, and the probe `early_upload_takes_a_receipts_number`.

@@ -1,6 +1,6 @@
 # JN5: A receipt without a tip is lost in silence
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,18 +10,20 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 The mark that says so lies in the ledger, which goes back too (`distrust_tips` in `crates/lab/src/machine/tip.rs`).
 
-## Proposed fix
-
-Give 503 while no tip of the lab has the number.
-
 ## As the tester of suspected losses staged it
 
 - **Promise.** BACKUP-6: "its tip or any gateway shows the loss."
 - **It takes** a tip that cannot be written for the time of one deposit, gateways that are down, and a restore of `data_dir` and the directory.
 - **What happens.** The deposit gets 201, and `/healthz` 200. After the restore, answers are `complete` without it. See SU1 for how long that window stays open.
-- **Fix.** Give 503 while no tip of the lab has the number.
-- **Probe.** `receipt_without_a_tip_is_lost_in_silence.py`
+
+## Fix
+
+A node confirms nothing that its tip lacks, so the mark that excused a missing tip is no longer made. A write that takes 8 s counts as failed until it ends. [What a tip has](../what-a-tip-has.md) has the reasons.
+
+## Cost
+
+A node whose tip cannot be written gives 503 for every change. A withdrawal's hits stop all the same. With this fault in the random schedules, seed 1 failed before the fix.
 
 ## Tests
 
-[`receipt_without_a_tip_is_lost_in_silence`](../../checks/probes/storage/receipt_without_a_tip_is_lost_in_silence.py) is expected to fail.
+`nothing_is_confirmed_while_the_tip_fails_or_hangs_and_a_withdrawal_holds_all_the_same`, and the probe `receipt_without_a_tip_is_lost_in_silence`.

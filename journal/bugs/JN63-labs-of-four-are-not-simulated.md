@@ -1,6 +1,6 @@
 # JN63: Labs of four or more nodes are allowed, and are in no simulated schedule
 
-It is open. Found in 0.5.0 by a reading of the journal, the tests and the documents.
+Found in 0.5.0 by a reading of the journal, the tests and the documents.
 
 ## How it shows
 
@@ -10,10 +10,14 @@ It is open. Found in 0.5.0 by a reading of the journal, the tests and the docume
 
 `crates/lab/tests/simulation/world.rs` draws one to three nodes.
 
-## Proposed fix
+## Fix
 
-Refuse a fourth node, or simulate up to five.
+The simulation has labs of four and five nodes, from seed 2⁴⁰ on. They play the plain schedules, those with corrections and those with several readings, and have shown no fault. So a fourth node is not refused, which would have stopped the labs that have one.
+
+## Cost
+
+500 more schedules in each run of the tests.
 
 ## Tests
 
-There is none yet: it is a gap in the tests themselves.
+`labs_of_four_and_five_nodes_keep_them_too`.

@@ -12,4 +12,4 @@ The revocation waits behind a page of 1.1 MB, and a second copy of that shares t
 
 ## Since 0.5
 
-No node serves at level 15 any more: see [dropping 0.3.0](../dropping-0-3-0.md). The probes `serving_mesh_at_level_15_is_refused` and `own_thin_line_carries_every_replicas_copy` show it.
+No node serves at level 15 any more: see [dropping 0.3.0](../dropping-0-3-0.md). The probes `serving_mesh_at_a_dropped_level_is_refused` and `own_thin_line_carries_every_replicas_copy` show it.

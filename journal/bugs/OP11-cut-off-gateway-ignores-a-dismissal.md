@@ -1,6 +1,6 @@
 # OP11: A cut-off gateway gets the notice of a revoked researcher, and does not obey it
 
-It is open. Found in 0.5.0 by the tester of the operator's tools.
+Found in 0.5.0 by the tester of the operator's tools.
 
 ## How it shows, and why
 
@@ -8,9 +8,15 @@ It is open. Found in 0.5.0 by the tester of the operator's tools.
 - **It takes** a restore of the directory and the administrator's folder, while one gateway lacks the directory but has its aggregators. The researcher's token is newer than the backups.
 - **What happens.** `revoke-researcher` exits with 3, as for any such gateway, but the token goes on working there until the cut ends. If the folder knows the token's hash, it is refused within 10 s.
 - **Cause.** `DirectoryCache::enforce` (`crates/node/src/gateway/directory_cache.rs`) has no arm for `Exclusion::Dismissal`. Only `learn`, which needs the directory, looks at it.
-- **A sound fix.** Drop the name's token in `enforce`.
-- **Probe.** `cut_off_gateway_ignores_a_dismissal.py`
+
+## Fix
+
+`enforce` drops the token of a dismissed name.
+
+## Cost
+
+Nothing.
 
 ## Tests
 
-[`cut_off_gateway_ignores_a_dismissal`](../../checks/probes/access/cut_off_gateway_ignores_a_dismissal.py) is expected to fail.
+`a_dismissal_ends_a_token_that_only_the_gateway_knows`, and the probe `cut_off_gateway_ignores_a_dismissal`.

@@ -16,4 +16,4 @@ But it is the leaf that refuses a lab's key. `await_revocation` in `admin/regist
 
 ## Since 0.5
 
-No node serves at level 15 any more: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `serving_mesh_at_level_15_is_refused` shows it.
+No node serves at level 15 any more: see [dropping 0.3.0](../dropping-0-3-0.md). The probe `serving_mesh_at_a_dropped_level_is_refused` shows it.

@@ -12,8 +12,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 
 | Id | What happened |
 |---|---|
-| AS3 | [While one replica is down, a clean restart of another's container stops the directory if that has an init](AS3-replica-under-an-init-leaves-no-witness.md) |
-| AS4 | [While one replica is down, a clean restart of another stops the directory if systemd has cleaned `/dev/shm`](AS4-removed-witness-goes-unnoticed.md) |
 | AS10 | [A Parquet table loses the quotes of its titles, and is refused](AS10-parquet-loses-the-quotes-of-titles.md) |
 | AS12 | [The recipe for Comet fails on two kinds of sound run, and no reason is shown](AS12-comet-fails-without-a-reason.md) |
 | AS13 | [One sound Parquet table aborts the command, and another is refused](AS13-sound-parquet-tables-are-not-read.md) |
@@ -27,6 +25,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | F1040 | [Labs stay `overloaded` after slow links heal, and `chaos --seed 9311` misses its floor](F1040-chaos-misses-its-floor-on-a-seed-with-slow-links.md) |
 | F1334 | [a sudden load makes a lab on a very thin link `stalled`](F1334-sudden-load-makes-a-thin-link-stalled.md) |
 | F1371 | [Across continents, a healthy lab can miss a deadline of one second](F1371-far-lab-misses-a-second-trip.md) |
+| FE1 | [A node whose folder goes back to before its second node gives receipts with one copy](FE1-restored-node-forgets-its-peers.md) |
 | FI1 | [Spectra that were combined over ion mobility match badly, and nothing warns](FI1-combined-mobility-spectra-match-badly.md) |
 | FI2, AS5 | [Different spectra get one USI if the instrument counts its scans anew](FI2-spectra-of-a-waters-run-share-a-usi.md) |
 | FI3, CL8, AS6 | [A wrong run is read from a title or a file's name, which spoils USIs and can save a wrong peptide](FI3-wrong-run-is-read-from-a-title.md) |
@@ -42,10 +41,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
 | JN1 | [After restores and several faults, a run can be left with no reading](JN1-run-is-left-with-no-reading.md) |
 | JN2 | [A node that calls a file off by itself may erase a revival that has a receipt](JN2-node-may-erase-a-published-revival.md) |
-| JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
 | JN6 | [An earlier history's context undoes the last correction](JN6-earlier-history-undoes-the-last-correction.md) |
-| JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
-| JN15 | [After a move by a clone or an old `join`, the old machine gives a withdrawn deposit](JN15-old-machine-outlives-a-move-without-a-handover.md) |
+| JN15 | [After a move by a clone, the old machine gives a withdrawn deposit](JN15-old-machine-outlives-a-move-without-a-handover.md) |
 | JN16 | [A lab's nameless entries hide its own match](JN16-nameless-entries-hide-their-labs-own-match.md) |
 | JN17 | [A few confident variants are wrong, and no error rate counts them](JN17-confident-variants-have-no-error-rate.md) |
 | JN18 | [Odd tables are saved by a guess](JN18-odd-tables-are-saved-by-a-guess.md) |
@@ -53,9 +50,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN21 | [If a site's keepers go back with the directory, a revoked token gets hits](JN21-restored-site-opens-without-a-revocation.md) |
 | JN22 | [A restore forgets a confirmed block in silence](JN22-restored-machine-and-directory-forget-a-block.md) |
 | JN23 | [A cut-off node goes on answering a blocked researcher](JN23-cut-off-node-answers-a-blocked-researcher.md) |
-| JN26 | [A revocation exits with 0 although a gateway goes on serving that token](JN26-removal-overlooks-a-gateway-without-a-seat.md) |
 | JN27 | [After a restore, a confirmed withdrawal leaves the run's last reading on the disk](JN27-withdrawal-leaves-a-later-reading-on-the-disk.md) |
-| JN28 | [Beside nodes of 0.4.0, a withdrawn context stays on a disk, and a cut-off gateway misses revocations](JN28-faults-of-the-last-release-remain.md) |
 | JN29 | [One member can keep the replicas busy, or fill a lab's uplink](JN29-some-paths-have-no-ration.md) |
 | JN31 | [A lab that restarts during an outage of the directory is missing until that ends](JN31-restarted-lab-waits-out-an-outage.md) |
 | JN32 | [A node can use more memory than `memory_mb`](JN32-memory-limit-is-no-bound.md) |
@@ -105,11 +100,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | O5, O6, O7, K45 | [`status` calls a broken mesh well, or blames well nodes](O5-status-misjudges-nodes.md) |
 | OP1 | [After a lab gains a third node, a cut-off node gives withdrawn deposits and misses new ones](OP1-third-node-leaves-a-cut-off-peer-stale.md) |
 | OP2 | [A move by way of a further node has no handover: the revoked machine gives withdrawn deposits](OP2-move-by-a-further-node-has-no-handover.md) |
-| OP6 | [During a handover, `admin retire` exits with 0 and says that the hits have stopped, while the old machine gives them](OP6-retire-overlooks-the-replaced-machine.md) |
-| OP7 | [A change of the policy exits with 0 while a revoked peer, for which the node refuses deposits, follows the old one](OP7-policy-overlooks-a-revoked-peer.md) |
 | OP9 | [A replaced machine comes back through a leaf that missed its revocation, and gives `complete` answers by its old policy](OP9-leaf-misses-the-revocation-of-a-moved-lab.md) |
-| OP11 | [A cut-off gateway gets the notice of a revoked researcher, and does not obey it](OP11-cut-off-gateway-ignores-a-dismissal.md) |
-| OP13 | [A directory that begins again at level 16 never gets the deposits' dates back](OP13-emptied-directory-never-gets-the-dates-back.md) |
 | P30 | [the registrar refuses a further node that was invited early](P30-early-further-node-is-refused.md) |
 | PG1 | [The table of sightings is barely readable, also on a laptop](PG1-sightings-are-barely-readable.md) |
 | PG2 | [On a phone the answer about sightings ends up above the screen](PG2-answer-is-above-the-screen.md) |
@@ -126,10 +117,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | PG13 | [Some of the page's messages do not say what to do](PG13-messages-are-rough.md) |
 | RE1 | [`not_detected` is said of a protein that the labs hold only at another charge](RE1-protein-held-at-another-charge-is-not-detected.md) |
 | RE2 | [A `psm_utils.tsv` that 0.5.0 wrote is deposited with its weak matches](RE2-psm-utils-table-of-050-deposits-weak-matches.md) |
-| SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
-| SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
-| SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
-| SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
@@ -143,7 +130,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W241 | [A run whose replacement is lost in a restore has no reading left](W241-withdrawal-outlasts-its-replacement.md) |
 | W300 | [After an orderly shutdown, one replica that does not return stops all searches](W300-shutdown-needs-every-replica.md) |
 | W500 | [A lab's work for each change grows with its history](W500-a-labs-work-grows-with-its-history.md) |
-| W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
 | W602 | [A lab that learns of half a million retirements at once is `stalled` for 10 s](W602-mass-of-retirements-stalls-a-lab.md) |
 | W650 | [A restarted directory of hundreds of keepers can need minutes to open](W650-wide-mesh-does-not-survive-a-restart.md) |
@@ -190,6 +176,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | AS9 | [With AD FS, no login begins](AS9-both-names-of-the-page-stop-every-login.md) |
 | AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
 | AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
+| AS3 | [While one replica is down, a clean restart of another's container stops the directory if that has an init](AS3-replica-under-an-init-leaves-no-witness.md) |
+| AS4 | [While one replica is down, a clean restart of another stops the directory if systemd has cleaned `/dev/shm`](AS4-removed-witness-goes-unnoticed.md) |
 | B1 | [MS2PIP 4's libraries got modifications on the wrong residue](B1-modification-on-the-wrong-residue.md) |
 | B2 | [Python and the web page dropped entries that the commands read](B2-python-drops-entries.md) |
 | B3 | [Python called a run complete, with a coverage that its hits contradicted](B3-uneven-coverage-was-hidden.md) |
@@ -691,6 +679,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
 | JN52 | [A late answer fails neither the short promise check nor any upgrade's](JN52-late-answers-fail-no-check.md) |
+| JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
+| JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
+| JN26 | [A revocation exits with 0 although a gateway goes on serving that token](JN26-removal-overlooks-a-gateway-without-a-seat.md) |
+| JN28 | [Beside nodes of 0.4.0, a withdrawn context stays on a disk, and a cut-off gateway misses revocations](JN28-faults-of-the-last-release-remain.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt, and nothing named it](K2-settling-drops-a-receipt.md) |
 | K3 | [a lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
@@ -817,6 +809,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | OP10 | [A guest who is later listed keeps a second name, so the row's groups, date and revocation miss them](OP10-listed-guest-keeps-a-second-name.md) |
 | OP12 | [Once a listed person's address changes, their row's date no longer counts](OP12-row-with-a-new-address-loses-its-date.md) |
 | OP14 | [Repeating the log after a restore revokes those whom a later sheet has listed](OP14-repeated-sync-revokes-later-newcomers.md) |
+| OP6 | [During a handover, `admin retire` exits with 0 and says that the hits have stopped, while the old machine gives them](OP6-retire-overlooks-the-replaced-machine.md) |
+| OP7 | [A change of the policy exits with 0 while a revoked peer, for which the node refuses deposits, follows the old one](OP7-policy-overlooks-a-revoked-peer.md) |
+| OP11 | [A cut-off gateway gets the notice of a revoked researcher, and does not obey it](OP11-cut-off-gateway-ignores-a-dismissal.md) |
+| OP13 | [A directory that begins again at level 16 never gets the deposits' dates back](OP13-emptied-directory-never-gets-the-dates-back.md) |
 | P1 | [a replaced machine that woke up spoke for its lab](P1-replaced-machine-speaks-for-its-lab.md) |
 | P2 | [a newcomer that was invited under a member's name became that member](P2-newcomer-becomes-a-member.md) |
 | P3 | [a node published another lab's log as its own deposits](P3-lab-publishes-another-labs-log.md) |
@@ -928,6 +924,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
 | SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
+| SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
+| SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
+| SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
+| SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
@@ -943,6 +943,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TF7 | [`lab watch` deposits a run that its curator has declined, once its table is written anew](TF7-declined-run-is-deposited-with-its-next-table.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
+| TC3 | [A node that was dropped from a lab of three still confirms changes, which a lab of two can miss](TC3-dropped-node-confirms-changes.md) |
+| TC6 | [A listed peer that has not answered lifts the hold for a dropped node](TC6-unstarted-peer-hides-a-dropped-node.md) |
+| TO1 | [A node of three vouches with a replaced machine, so `complete` answers show a removed disease](TO1-replaced-machine-vouches-through-a-peer.md) |
+| TO2 | [A node that is moved from an early backup goes on alone, and a lab of two loses a deposit with one disk](TO2-early-backup-makes-a-lone-node.md) |
+| TO4 | [Two further nodes confirm changes while the lab's handover is open](TO4-further-nodes-bypass-a-handover.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
@@ -1109,6 +1114,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W556, W557 | [A node adopted a reading that never had a number, and erased one that had](W556-another-reading-is-adopted.md) |
 | W558, W559, W560, W561, W562 | [What the million schedules at 14b2d6fc found and we fixed](W558-what-the-second-million-found.md) |
 | W564 | [After a restore, a node listed a deposit as lost while its peer had the file](W564-deposit-is-briefly-called-lost.md) |
+| W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
 | W572 | [After a loss, a library got a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |

@@ -1,6 +1,6 @@
 # SU1: A tip that failed once is not written again, so a restore undoes a correction in silence
 
-It is open. Found in 0.5.0 by the tester of suspected losses.
+Found in 0.5.0 by the tester of suspected losses.
 
 ## How it shows, and why
 
@@ -8,9 +8,15 @@ It is open. Found in 0.5.0 by the tester of suspected losses.
 - **It takes** a moment in which the tip cannot be written, during a correction, and a restore of `data_dir` and the directory at any time before the lab's next change or start. Unlike JN5, it needs no fault of the gateways, which keep no versions of contexts.
 - **What happens.** `lab context --disease ""` exits with 0. Half a minute after the fault has ended, the tip is still the old one, and `/healthz` gives 200. After the restore, hits show the disease again, and nothing reports a loss. The same stale tip shows in JN5's probe, for a deposit.
 - **Cause.** `TipKeeper::step` in `crates/lab/src/machine/tip.rs` sets `written` before the write, and tries again only if `has_failed && is_awaited`. A restart does not help a correction, since `corrections` is then read from the stale tip.
-- **Fix.** Try again every few seconds, fail `/healthz` meanwhile, and confirm nothing that no tip has.
-- **Probe.** `failed_tip_is_never_written_again.py`
+
+## Fix
+
+A node confirms nothing that its tip lacks, writes a failed tip again every second, and fails `/healthz` meanwhile. [What a tip has](../what-a-tip-has.md) has the reasons.
+
+## Cost
+
+A node whose tip cannot be written gives 503 for every change.
 
 ## Tests
 
-[`failed_tip_is_never_written_again`](../../checks/probes/storage/failed_tip_is_never_written_again.py) is expected to fail.
+`a_tip_that_has_failed_is_written_again_unasked`, and the probe `failed_tip_is_never_written_again`.

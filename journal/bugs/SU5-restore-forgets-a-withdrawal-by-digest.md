@@ -1,6 +1,6 @@
 # SU5: A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file
 
-It is open. Found in 0.5.0 by the tester of suspected losses.
+Found in 0.5.0 by the tester of suspected losses.
 
 ## How it shows, and why
 
@@ -8,9 +8,15 @@ It is open. Found in 0.5.0 by the tester of suspected losses.
 - **It takes** a file that is set aside, `withdraw DIGEST`, and one restore of `data_dir` and the directory. The tip and the hashes beside it stay, so two records are left.
 - **What happens.** The lab reports no loss. The file is back in `log/`, and `lab deposits` advises `lab settle --adopt`. That asks nothing, and the withdrawn file is searched. Until then an upload of it gets 409, so the node does know.
 - **Cause.** `Tip::sightings` has only numbers, so the loss is not reported (`loss_reporter.rs`). `refuse_revival` in `curators/adoption_questions.rs` goes by the ledger's withdrawn files, while an upload goes by all hashes on the disk.
-- **Fix.** Put the withdrawn digests without a number into the tip, and bar them again at the start. Let an adoption compare with the same hashes as an upload.
-- **Probe.** `restore_forgets_a_withdrawal_by_digest.py`
+
+## Fix
+
+Each node's tip has the files that curators have withdrawn and that have no published number. A node that starts withdraws them again by itself, so the file is erased and no adoption finds it. [What a tip has](../what-a-tip-has.md) has the reasons.
+
+## Cost
+
+The tip grows by about 115 bytes for each such file.
 
 ## Tests
 
-[`restore_forgets_a_withdrawal_by_digest`](../../checks/probes/removals/restore_forgets_a_withdrawal_by_digest.py) is expected to fail.
+`a_withdrawal_of_a_file_without_a_number_outlasts_a_restore_in_any_tip`, and the probe `restore_forgets_a_withdrawal_by_digest`.

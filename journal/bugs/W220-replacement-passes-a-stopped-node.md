@@ -4,4 +4,4 @@ A tester found it. No release has it. Two nodes of three restarted, and forgot w
 
 ## Fix
 
-A lab of several nodes replaces only once [all have been heard at level 17](../one-entry-replaces.md#typed-marks). The probe is `replacement_passes_a_stopped_node_of_040`.
+A lab of several nodes replaces only once [all have been heard at level 17](../one-entry-replaces.md#typed-marks). Its probe went with [level 16](../dropping-0-4-0.md), since such a node is now refused.

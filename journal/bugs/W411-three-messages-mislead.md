@@ -10,4 +10,4 @@ An independent tester of whole runs and archives found these at 5ca3d3eb. No rel
 
 ## Tests
 
-The probes `replacing_without_a_table_drops_labels`, `dry_run_promises_a_withdrawn_run` and `seen_names_an_old_gateway`. Each fails at 141b03b0.
+The probes `replacing_without_a_table_drops_labels` and `dry_run_promises_a_withdrawn_run`. Each fails at 141b03b0. That of the old gateway went with [level 16](../dropping-0-4-0.md).

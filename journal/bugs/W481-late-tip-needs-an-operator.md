@@ -10,6 +10,8 @@ Two records had one number, and neither had been published. The tips show that, 
 
 The mark has the count of published deposits, and says nothing against later numbers. A write that fails still spoils all, and so does the 65th late one, since a disk that hangs would leave a mark for each deposit.
 
+Since [JN5](JN5-receipt-without-a-tip-is-lost-in-silence.md), a node waits for its tip, and makes no such mark.
+
 ## Tests
 
 `a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one`.

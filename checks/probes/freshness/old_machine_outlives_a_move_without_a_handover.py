@@ -1,14 +1,12 @@
 """JN15. MOVE-1: "A lab's new machine confirms no change until every gateway has shut the old one out." REMOVE-1: hits stop within 10 s.
 
-A site with a gateway, its aggregators and a lab's only machine is cut off. The lab moves to the other site with `invite --replace`, and the `join` of 0.4.0,
-which a lab may still run. Its curator withdraws a deposit there, and blocks bo. 12 s after those are confirmed, the cut-off gateway must not give that deposit.
-With `clone` the new machine is a copy with the same key. With `control` it joins with today's `join`. It needs root and nftables."""
-import os
+A site with a gateway, its aggregators and a lab's only machine is cut off. A copy of that machine, with the same key, starts at the other site.
+Its curator withdraws a deposit there, and blocks bo. 12 s after those are confirmed, the cut-off gateway must not give that deposit.
+With `control` the lab moves with `invite --replace` and `join`. It needs root and nftables."""
 import sys
 import time
 
 from checks.harness.folders import copy_folder
-from checks.harness.machine import BINARY
 from checks.harness.manual_mesh import founded
 from checks.harness.move_across_a_cut import TwoSites, cut_the_site_off
 from checks.harness.silent_cuts import isolate
@@ -29,11 +27,9 @@ with founded(TwoSites) as mesh:
     cut_the_site_off(is_total=False)
     config, mesh.http["new"], mesh.curators["new"] = mesh.folder / "new/node.toml", mesh.new_address(), mesh.curators["hill"]
     config.write_text(config.read_text().replace(f"{mesh.folder}/hill", f"{mesh.folder}/new").replace(mesh.http["hill"], mesh.http["new"]))
-    if "clone" not in sys.argv:
+    if "control" in sys.argv:
         need("an invitation", mesh.run("admin", "invite", "hill", "--replace").returncode == 0)
-        mesh.binary = BINARY if "control" in sys.argv else os.environ["SPECTRAMESH_OLD"]
         print("`join` exits with", (joined := mesh.try_to_join("hill", folder="new")).returncode, joined.stderr.strip()[:300])
-        mesh.binary = BINARY
         need("the new machine joins", joined.returncode in (0, 3) or mesh.try_to_join("hill", folder="new").returncode in (0, 3))
     mesh.start("new")
     until("the new machine is searched", lambda: mesh.search([1], 0)[2] == {1: [("hill", 1)]})

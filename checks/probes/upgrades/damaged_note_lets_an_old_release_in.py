@@ -1,6 +1,6 @@
-"""O30. guide/upgrading.md: once a lab's node has run at level 17, "the old binary refuses the folder, and leaves it untouched".
+"""O30. guide/upgrading.md: once a lab's node has run at level 18, "the old binary refuses the folder, and leaves it untouched".
 
-The file `level` is damaged. The new release then runs on the folder at level 17, and 0.4.0 is started on it. With `control` the file is whole."""
+The file `level` is damaged. The new release then runs on the folder at level 18, and 0.5.0 is started on it. With `control` the file is whole."""
 import os
 import sys
 import time
@@ -13,7 +13,7 @@ with founded(OperatedMesh) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     note = mesh.folder / "hill/data/level"
-    until("level 17 is noted", lambda: note.exists() and note.read_text() == "17\n")
+    until("level 18 is noted", lambda: note.exists() and note.read_text() == "18\n")
     time.sleep(1)
     mesh.stop("hill")
     if "control" not in sys.argv:
@@ -25,5 +25,5 @@ with founded(OperatedMesh) as mesh:
     mesh.binary = os.environ["SPECTRAMESH_OLD"]
     mesh.start("hill")
     refuses = within(5, lambda: mesh.running["hill"].poll() == 1)
-    print("the note:", note.read_bytes(), "0.4.0 refuses:", refuses, "a deposit:", mesh.try_to_deposit("hill", 3)[0])
+    print("the note:", note.read_bytes(), "0.5.0 refuses:", refuses, "a deposit:", mesh.try_to_deposit("hill", 3)[0])
     sys.exit(not refuses)

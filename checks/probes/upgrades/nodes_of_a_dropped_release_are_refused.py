@@ -1,4 +1,4 @@
-"""upgrading.md: nodes of 0.3.0 and earlier cannot connect, and are told to upgrade.
+"""upgrading.md: nodes of 0.4.0 and earlier cannot connect, and are told to upgrade.
 
 A run is deposited and withdrawn. One node of each role is then set up again with the release in SPECTRAMESH_OLD, on an empty disk. None may become well,
 take a deposit or answer a search, and the old `admin` may change nothing. All but the replica, which logs no refused link, must show the advice.

@@ -1,6 +1,6 @@
-"""U75. UPGRADE-1, REMOVE-3. At level 16 a lab's node is upgraded, takes two runs, withdraws one, and goes back to 0.4.0. The shared table gains a third
+"""U75. UPGRADE-1, REMOVE-3. At level 17 a lab's node is upgraded, takes two runs, withdraws one, and goes back to 0.5.0. The shared table gains a third
 run's rows, which change no entry of the others. The same command publishes the withdrawn run again, and doubles the live one.
-With `control` the node does not go back. SPECTRAMESH_OLD names 0.4.0."""
+With `control` the node does not go back. SPECTRAMESH_OLD names 0.5.0."""
 import contextlib
 import os
 import sys

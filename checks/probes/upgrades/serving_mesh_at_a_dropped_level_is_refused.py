@@ -1,8 +1,7 @@
-"""upgrading.md: a mesh at level 15 raises its level before it is upgraded while it serves.
+"""upgrading.md: a mesh below level 17 raises its level before it is upgraded while it serves.
 
-0.3.0 (SPECTRAMESH_OLD) founds a mesh and writes an invitation, and 0.4.0 (SPECTRAMESH_LAST) serves it. A node of each role that is upgraded must exit and name
-`admin raise-level`, and go back unharmed. The new registrar must let no machine join. Once the level is raised, the same upgrades must work, and only the
-invitation of 0.3.0 is still refused."""
+0.4.0 (SPECTRAMESH_OLD) founds a mesh, and 0.5.0 (SPECTRAMESH_LAST) serves it. A node of each role that is upgraded must exit and name
+`admin raise-level`, and go back unharmed. The new registrar must let no machine join. Once the level is raised, the same upgrades must work."""
 import os
 import sys
 
@@ -30,8 +29,6 @@ with founded(OperatedMesh, binary=LAST, founder=OLD) as mesh:
     mesh.join("hill")
     mesh.deposit("hill", 1)
     mesh.invite("dale")
-    mesh.binary = OLD
-    mesh.invite("moor")
     holds = {}
     for name in NODES:
         restart(name, BINARY)
@@ -40,12 +37,12 @@ with founded(OperatedMesh, binary=LAST, founder=OLD) as mesh:
         mesh.until_healthy(name)
     restart("registrar", BINARY)
     holds["nobody joins"] = "admin raise-level" in refusal_of("dale")
+    mesh.binary = LAST
     until("the level rises", lambda: mesh.run("admin", "raise-level").returncode == 0)
     for name in NODES:
         restart(name, BINARY)
         mesh.until_healthy(name)
     holds["a lab joins"] = not refusal_of("dale")
-    holds["the old invitation is refused"] = "administrator for another" in refusal_of("moor")
     holds["the deposit is found"] = within(10, lambda: mesh.search([1], 1)[2] == {1: [("hill", 1)]})
     print(holds)
 sys.exit(not all(holds.values()))
