@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use directory::tree::Chart;
 use directory::{Command, DirectoryClient, NewLab, Roster};
-use net::{Authority, Credentials, Identity, Level, Role};
+use net::{Authority, Credentials, Identity, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
@@ -196,7 +196,7 @@ impl AdminFolder {
         // The node's key will have the guest's generation.
         let mut identity = self.new_identity(Role::Guest, node).await?;
         identity.generation = identity.generation.max(roster.revoked().generation_for(node));
-        if purpose == Purpose::NewKey && roster.level >= Level::THIRD {
+        if purpose == Purpose::NewKey {
             let known = standing.keys().filter(|key| key.name == *node).map(|key| key.generation);
             identity.generation = known.fold(identity.generation, u32::max).saturating_add(1);
         }

@@ -230,7 +230,7 @@ impl Registrar {
         self.directory.add_labs(vec![lab]).await?;
         // Or a machine that was replaced could wake up, and speak for the lab.
         if is_new_key {
-            self.directory.revoke_keys_before(&identity, &earlier_keys, roster.level).await?;
+            self.directory.revoke_keys_before(&identity, &earlier_keys).await?;
         }
         stub.redeemed =
             Some(Redemption { request: request.to_owned(), certificate: certificate.clone() });

@@ -137,18 +137,10 @@ impl DirectoryClient {
 
     async fn restore_part(
         &self,
-        mut part: Restoration,
+        part: Restoration,
         published: Publication,
     ) -> Result<(), DirectoryError> {
-        let is_dated = part.deposits.iter().any(|it| it.reading.month.is_some());
-        match self.change_lab(published.clone().with(part.clone())).await {
-            // The directory may have gone back to before level 17. The lab's ledgers keep the dates.
-            Err(DirectoryError::Invalid(_)) if is_dated => {
-                part.deposits.iter_mut().for_each(|it| it.reading.month = None);
-                self.change_lab(published.with(part)).await.map(drop)
-            }
-            outcome => outcome.map(drop),
-        }
+        self.change_lab(published.with(part)).await.map(drop)
     }
 
     /// Drops records that are not published, unless the lab is confirmed. Of very many, some stay.
@@ -354,11 +346,6 @@ impl DirectoryClient {
     /// reply that keeps coming is never given up, since the next try would take as long.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.replicas()[slot];
-        if request.needs_third_level()
-            && replica.version(PING_AFTER + TRAVEL).await? < net::Level::THIRD
-        {
-            return Err(DirectoryError::Invalid("the replica's release lacks this call".into()));
-        }
         let expected_silence = match request {
             Request::Changes { cursor, .. } if self.paging().is_far_behind(*cursor) => {
                 paging::PATIENCE

@@ -72,13 +72,6 @@ pub enum Request {
     BarSums { firsts: Vec<[u8; 32]> },
 }
 
-impl Request {
-    /// A replica of 0.4 would hang up on it.
-    pub fn needs_third_level(&self) -> bool {
-        matches!(self, Self::MarkedPage { .. } | Self::BarsUpTo { .. } | Self::BarSums { .. })
-    }
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
@@ -132,13 +125,8 @@ impl Reply {
         {
             revocations.retain(|one| one.revocation.level() <= version);
         }
-        if let Reply::DepositPage(page) = &mut self {
-            page.deposits.iter_mut().for_each(|record| record.fit_to_version(version));
-        }
         match self {
-            Reply::News(news @ News { bars: Some(bars), .. }) if version >= net::Level::THIRD => {
-                Reply::NewsForLab(news, bars)
-            }
+            Reply::News(news @ News { bars: Some(bars), .. }) => Reply::NewsForLab(news, bars),
             other => other,
         }
     }

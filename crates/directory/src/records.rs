@@ -82,13 +82,6 @@ pub struct RecordedDeposit {
     pub reading: Reading,
 }
 
-impl RecordedDeposit {
-    /// Drops what a link of that version cannot carry.
-    pub fn fit_to_version(&mut self, version: u16) {
-        self.reading.month.take_if(|_| version < net::Level::THIRD);
-    }
-}
-
 /// A lab's deposits as the directory has them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DepositPage {

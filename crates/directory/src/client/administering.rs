@@ -189,14 +189,13 @@ impl DirectoryClient {
         self.administer(Command::RevokeCertificate(serial)).await
     }
 
-    /// Ends the keys that a lab's node had before `key`. Labs of 0.4.0 go by the `known` ones alone.
+    /// Ends the keys that a lab's node had before `key`. The `known` ones may have its generation.
     pub async fn revoke_keys_before(
         &self,
         key: &Identity,
         known: &BTreeSet<u64>,
-        level: u16,
     ) -> Result<(), DirectoryError> {
-        let all = Revocation::of_keys_before(key).filter(|_| level >= net::Level::THIRD);
+        let all = Revocation::of_keys_before(key);
         let known = known.iter().copied().map(Revocation::Certificate);
         self.record_revocations(all.into_iter().chain(known).collect()).await
     }
@@ -211,11 +210,8 @@ impl DirectoryClient {
         self.administer(Command::RevokeName { name: name.to_owned(), below, serials }).await
     }
 
-    /// After a replica's revocation, so that it cannot make records up. It does nothing below level 17.
+    /// After a replica's revocation, so that it cannot make records up.
     pub async fn add_seal_key(&self) -> Result<(), DirectoryError> {
-        if self.roster().await?.level < net::Level::THIRD {
-            return Ok(());
-        }
         self.administer(Command::AddSealKey(SealKey::fresh())).await
     }
 

@@ -39,7 +39,6 @@ impl DirectoryClient {
                 }
                 Ok(Reply::BarSums(_, sums)) if sums.len() == some.len() => sums,
                 Ok(_) => return Err(out_of_turn()),
-                Err(DirectoryError::Invalid(_)) => return Ok(all),
                 Err(error) => return Err(error),
             };
             let differing = some.iter().zip(sums).filter(|(own, sum)| sum_of_bars(*own) != *sum);
@@ -79,11 +78,7 @@ impl DirectoryClient {
         let mut all = Vec::new();
         loop {
             let after = all.last().copied().or(after);
-            let mut response = self.call(Request::BarsUpTo { after, last }).await;
-            if let Err(DirectoryError::Invalid(_)) = response {
-                response = self.call(Request::Bars { after }).await;
-            }
-            let (present, mut page) = match response {
+            let (present, page) = match self.call(Request::BarsUpTo { after, last }).await {
                 Ok(Reply::Bars(present, page)) => (present, page),
                 Ok(_) => return Err(out_of_turn()),
                 Err(DirectoryError::Invalid(_)) => return Ok((None, Vec::new())),
@@ -92,8 +87,6 @@ impl DirectoryClient {
             if era.replace(present).is_some_and(|earlier| earlier != present) {
                 return Err(DirectoryError::NewEra);
             }
-            // A replica of 0.4 does not stop there.
-            page.retain(|bar| *bar <= last);
             all.extend(&page);
             if page.len() < MAX_BARS_AT_ONCE {
                 return Ok((era, all));

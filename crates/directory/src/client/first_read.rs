@@ -62,7 +62,6 @@ impl DirectoryClient {
     /// Like [`ledger`](Self::ledger), and it may [note a start](Self::note_start) first.
     pub async fn marked_ledger(
         &self,
-        lab: LabId,
         after: u32,
         notes_start: bool,
     ) -> Result<MarkedLedger, DirectoryError> {
@@ -70,9 +69,6 @@ impl DirectoryClient {
             match self.call(Request::MarkedPage { after, notes_start }).await {
                 Ok(Reply::MarkedPage(all)) => *all,
                 Ok(_) => return Err(out_of_turn()),
-                Err(DirectoryError::Invalid(_)) => {
-                    return self.marked_ledger_in_parts(lab, after, notes_start).await;
-                }
                 Err(error) => return Err(error),
             };
         let losses = losses.iter().filter_map(Loss::read).collect();
@@ -88,21 +84,6 @@ impl DirectoryClient {
         }
         let page = self.rest_of_ledger(page).await?;
         Ok(MarkedLedger { bars: (Some(era), bars), was_confirmed, losses, page })
-    }
-
-    /// For a replica of 0.4.
-    async fn marked_ledger_in_parts(
-        &self,
-        lab: LabId,
-        after: u32,
-        notes_start: bool,
-    ) -> Result<MarkedLedger, DirectoryError> {
-        if notes_start {
-            self.note_start().await?;
-        }
-        // In turn, or on a thin line the short call would time out behind the long one.
-        let (bars, losses) = (self.bars().await?, self.losses_on_record(lab).await?);
-        Ok(MarkedLedger { bars, was_confirmed: false, losses, page: self.ledger(after).await? })
     }
 
     /// A directory that will never tell is taken to know of none.

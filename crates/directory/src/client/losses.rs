@@ -38,7 +38,7 @@ impl DirectoryClient {
             Ok(all) if all.iter().any(|(_, mark)| *mark == LossMark::Suspected) => {
                 Err(DirectoryError::unavailable("the lab's records cannot be compared yet"))
             }
-            // The lab has too many on record, or the replica runs 0.4.0.
+            // The lab has too many on record.
             Err(DirectoryError::Forbidden(_)) => {
                 tracing::error!(?seen, "the directory does not record what the lab has lost");
                 self.recorded_losses(lab).await

@@ -6,7 +6,7 @@ mod rationed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use net::{Identity, Level, Role, Signed};
+use net::{Identity, Role, Signed};
 use tokio::time::timeout_at;
 
 use self::heard::Heard;
@@ -69,9 +69,8 @@ impl Core {
     /// The registrar has done so, but a restore may have undone it. The key itself is proof enough.
     async fn revoke_keys_before(self: &Arc<Core>, key: &Identity) -> Result<(), DirectoryError> {
         self.catch_up().await?;
-        if key.role != Role::Lab || self.machine.read().state.level() < Level::THIRD {
-            let act = "follow a handover, which takes a lab and level 17";
-            return Err(DirectoryError::Forbidden(act.into()));
+        if key.role != Role::Lab {
+            return Err(DirectoryError::Forbidden("follow a handover, which takes a lab".into()));
         }
         match Revocation::of_keys_before(key).filter(|it| !self.machine.read().state.holds(it)) {
             Some(lost) => self.write(Command::RevokeAgain(vec![lost])).await.map(drop),

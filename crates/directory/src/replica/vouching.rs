@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use net::{Identity, Role};
+use net::Identity;
 use spectra::LabId;
 
 use super::Core;
@@ -17,10 +17,6 @@ impl Core {
         [since, era]: [Era; 2],
         mut labs: Vec<LabId>,
     ) -> Result<(), DirectoryError> {
-        // One of 0.4.0 repeats this until it succeeds. No receipt waits for a gateway.
-        if caller.role == Role::Gateway {
-            return Ok(());
-        }
         if labs != Vec::from_iter(caller.lab_id()) {
             return Err(DirectoryError::Forbidden("vouch for those labs".into()));
         }

@@ -42,7 +42,7 @@ impl Core {
         all: &[Option<PeerStatus>],
     ) -> Option<Vec<Option<PeerStatus>>> {
         let names_of = async |one: &Option<PeerStatus>| {
-            let one = one.as_ref().filter(|it| it.build.supports(net::Level::THIRD))?;
+            let one = one.as_ref()?;
             let request = PeerRequest::StandsFor;
             match self.ask(one.id.slot(), Lane::Control, &request, PEER_TIMEOUT).await {
                 // The pledge is asked of that very incarnation.

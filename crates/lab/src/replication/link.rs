@@ -134,8 +134,7 @@ impl PeerLink {
 
     pub async fn send(&self, mut message: Message) -> Result<(), LinkError> {
         if let Message::Compare(own, ..) = &mut message {
-            own.records.iter_mut().for_each(|record| record.fit_to_version(self.version()));
-            self.sent_bars.leave_out(own, self.version());
+            self.sent_bars.leave_out(own);
         }
         let sent = timeout(CHUNK_TIMEOUT, self.sender.send(message.encode())).await;
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
-use net::{Endpoint, Level, Service};
+use net::{Endpoint, Service};
 use parking_lot::Mutex;
 use spectra::Provenance;
 use tokio::task::JoinHandle;
@@ -114,7 +114,7 @@ impl Peer {
     /// A peer that restarts without its keys asks by itself.
     async fn merge_name_keys(&self, link: &mut PeerLink) -> Result<(), LinkError> {
         let keys = &self.storage.names.keys;
-        if link.version() < Level::THIRD || self.merged_keys.load(Relaxed) == keys.count() {
+        if self.merged_keys.load(Relaxed) == keys.count() {
             return Ok(());
         }
         let own = keys.all();

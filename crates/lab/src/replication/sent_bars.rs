@@ -6,8 +6,6 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use net::Level;
-
 use crate::machine::SyncMessage;
 
 /// The link has carried the first so many, in the order of this node's ledger.
@@ -15,18 +13,11 @@ use crate::machine::SyncMessage;
 pub struct SentBars(AtomicUsize);
 
 impl SentBars {
-    /// For a message that is about to be sent on a link of this `version`.
-    pub fn leave_out(&self, message: &mut SyncMessage, version: u16) {
+    /// For a message that is about to be sent.
+    pub fn leave_out(&self, message: &mut SyncMessage) {
         let Some(bars) = &mut message.withdrawn else { return };
         let sent = self.0.fetch_max(bars.count(), Relaxed);
-        *bars = if version >= Level::THIRD {
-            Vec::from_iter(bars.after(sent).copied()).into()
-        } else {
-            // Release 0.4 takes an answer in after it has freed the link, and saves bars as they come.
-            let mut all = Vec::from_iter(bars.iter().copied());
-            all.sort_unstable();
-            all.into()
-        };
+        *bars = Vec::from_iter(bars.after(sent).copied()).into();
     }
 }
 
@@ -34,28 +25,21 @@ impl SentBars {
 mod tests {
     use super::*;
 
-    fn carried(link: &SentBars, version: u16, bars: Option<&[u8]>) -> Option<Vec<u8>> {
+    fn carried(link: &SentBars, bars: Option<&[u8]>) -> Option<Vec<u8>> {
         let withdrawn = bars.map(|all| Vec::from_iter(all.iter().map(|&it| [it; 32])).into());
         let mut message = SyncMessage { withdrawn, ..SyncMessage::default() };
-        link.leave_out(&mut message, version);
+        link.leave_out(&mut message);
         Some(message.withdrawn?.iter().map(|it| it[0]).collect())
     }
 
     #[test]
     fn each_bar_is_carried_once_even_if_an_older_message_comes_later() {
         let link = SentBars::default();
-        let send = |bars| carried(&link, Level::THIRD, bars);
+        let send = |bars| carried(&link, bars);
         assert_eq!(send(Some(&[5, 2])), Some(vec![5, 2]));
         assert_eq!(send(None), None);
         assert_eq!(send(Some(&[5])), Some(vec![]));
         assert_eq!(send(Some(&[5, 2, 9, 1])), Some(vec![9, 1]));
-        assert_eq!(carried(&SentBars::default(), Level::THIRD, Some(&[5, 2])), Some(vec![5, 2]));
-    }
-
-    #[test]
-    fn release_0_4_gets_them_all_each_time() {
-        let link = SentBars::default();
-        assert_eq!(carried(&link, Level::THIRD - 1, Some(&[5, 2])), Some(vec![2, 5]));
-        assert_eq!(carried(&link, Level::THIRD - 1, Some(&[5, 2, 1])), Some(vec![1, 2, 5]));
+        assert_eq!(carried(&SentBars::default(), Some(&[5, 2])), Some(vec![5, 2]));
     }
 }
