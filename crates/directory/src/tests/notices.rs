@@ -176,13 +176,14 @@ async fn a_silent_gateway_and_a_silent_node_of_the_lab_are_named_though_the_othe
 async fn a_labs_nodes_cannot_stand_in_for_the_gateways_once_it_has_had_a_key_revoked() {
     let far = Identity::node(Role::Gateway, "far");
     let old = Identity { serial: 7, ..Identity::lab("old", LabId(0), "lab-0") };
+    let (new, no_serials) = (Identity { generation: 1, ..old.clone() }, [].into());
     for is_old_one_known in [true, false] {
         let cluster = Cluster::start(1, 1000).await;
         let (admin, lab) = (cluster.admin(), cluster.lab(0));
         record(&lab, 1).await;
         match is_old_one_known {
             true => persist(|| admin.revoke_certificate(old.serial)).await,
-            false => persist(|| admin.revoke_name("old/lab-0", 1, Vec::new())).await,
+            false => persist(|| admin.revoke_keys_before(&new, &no_serials)).await,
         }
         persist(|| admin.retire_deposit("lab-0", 1)).await;
         let check_in = |cursor| lab.check_in(NodeStatus::default(), cursor, Duration::ZERO);
