@@ -93,7 +93,8 @@ pub fn next_action(
 impl Core {
     pub fn peer_status(&self) -> PeerStatus {
         let (id, membership) = self.metrics(|all| (all.id, all.membership_config.clone()));
-        let level = self.machine.read().state.level();
+        // In this order, or a leader that has just raised the level could seem to serve below it.
+        let (settled, level) = (self.settled(), self.machine.read().state.level());
         PeerStatus {
             id,
             build: self.endpoint.build(),
@@ -101,7 +102,7 @@ impl Core {
             leading: self.phase() == Phase::Leading,
             term: self.log.term(),
             last_log: self.log.last_log_id(),
-            settled: self.settled(),
+            settled,
             history: self.history(),
             holds_commands: self.log.holds_commands(),
             reaches: self.peers.reached_lately(),

@@ -112,7 +112,12 @@ async fn after_a_restore_a_new_number_waits_for_what_the_gateways_have_seen() {
             tokio::time::sleep(std::time::Duration::from_millis(300)).await;
             gateway.review_losses(&[Loss::suspected(LabId(0), seen)]).await.unwrap()
         };
-        let early = settled(|| lab.record_deposit_since(RecordBasis::default(), deposit(9)));
-        assert_eq!(tokio::join!(early, report).0.ok(), (!is_lost).then_some(2));
+        let early = persist(|| async {
+            match lab.record_deposit_since(RecordBasis::default(), deposit(9)).await {
+                Err(error) if error.to_string().contains("numbers up to 2") => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        });
+        assert_eq!(tokio::join!(early, report).0, (!is_lost).then_some(2));
     }
 }
