@@ -12,3 +12,5 @@ The wire samples of level 16 are gone, with five probes of meshes that mixed 0.4
 | A node that starts takes level 16 to be in force until it hears more | A node that is upgraded too early exits, and can still go back to its old binary |
 | A lab's marks and log files in the forms of 0.4.0, and its wait until each peer has been heard at level 17 | A lab can have a node of each of three releases while its replicas run 0.5.0, and the middle one passes everything on |
 | Commands and invitations of 0.4.0 are taken | They speak HTTP or are files, and no known bug rests on them |
+
+The search tier still has its forms for links of version 16: queries without bars, plain replies from aggregators, and a backlog without its lag. No link uses them, and they are yet to be deleted.

@@ -76,7 +76,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN60 | [Several tests were eased, and the property tests have one seed in CI](JN60-other-tests-were-eased.md) |
 | JN61 | [In a dispute, the operator sees only the first number that differs, and can keep the wrong history](JN61-dispute-shows-only-one-number.md) |
 | JN62 | [Near its limit the mesh fails abruptly, and a short stop spoils seconds](JN62-mesh-fails-abruptly.md) |
-| JN63 | [Labs of four or more nodes are allowed, and are in no simulated schedule](JN63-labs-of-four-are-not-simulated.md) |
 | K21 | [A small shift that few ions show passes for an isotope peak](K21-small-shifts-are-lost.md) |
 | K30 | [Faulty memory can make an answer wrong](K30-faulty-memory-and-lying-members.md) |
 | K39 | [A faulty or hostile aggregator can forge hits, and search under any researcher's name](K39-aggregator-can-forge-hits.md) |
@@ -174,10 +173,10 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | AS7 | [With Entra ID and the default settings, nobody can log in](AS7-entra-id-admits-nobody.md) |
 | AS8 | [With Entra ID, a new client locks everybody out of their names](AS8-new-client-locks-everybody-out.md) |
 | AS9 | [With AD FS, no login begins](AS9-both-names-of-the-page-stop-every-login.md) |
-| AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
 | AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
 | AS3 | [While one replica is down, a clean restart of another's container stops the directory if that has an init](AS3-replica-under-an-init-leaves-no-witness.md) |
 | AS4 | [While one replica is down, a clean restart of another stops the directory if systemd has cleaned `/dev/shm`](AS4-removed-witness-goes-unnoticed.md) |
+| AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
 | B1 | [MS2PIP 4's libraries got modifications on the wrong residue](B1-modification-on-the-wrong-residue.md) |
 | B2 | [Python and the web page dropped entries that the commands read](B2-python-drops-entries.md) |
 | B3 | [Python called a run complete, with a coverage that its hits contradicted](B3-uneven-coverage-was-hidden.md) |
@@ -586,6 +585,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | F1373 | [A lab of several nodes went on refusing deposits after it had been given memory](F1373-more-memory-is-noticed-late.md) |
 | F1400 | [CI started the upgrade checks from a folder that was gone](F1400-ci-names-a-folder-that-is-gone.md) |
 | F1430 | [the simulated operator counted a receipt for a side that had forgotten it](F1430-simulated-operator-counts-a-forgotten-receipt.md) |
+| FE2 | [A replica of a new mesh exits, and says that the level is dropped](FE2-new-replica-takes-the-level-for-dropped.md) |
 | FI6 | [Queries from a DIA run get no warning if the file has no widths of windows](FI6-dia-queries-get-no-warning.md) |
 | FI8 | [A dot in a FASTA file is dropped, though it is a stop codon](FI8-fasta-dot-is-no-stop.md) |
 | FI9 | [`identify --fasta` takes DNA for proteins](FI9-identify-takes-dna-for-proteins.md) |
@@ -665,12 +665,16 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN7 | [An adoption withdraws and erases a deposit unasked](JN7-adoption-takes-a-replacement-that-it-never-asked-about.md) |
 | JN11 | [A late replacement revives a withdrawn run](JN11-late-plain-replace-revives-a-withdrawn-run.md) |
 | JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
+| JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
+| JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
 | JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
 | JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
 | JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN24 | [A USI whose data set is not yet public leaves the lab with its run's name](JN24-private-accession-leaves-in-a-usi.md) |
 | JN25 | [A revoked researcher logs in again by a claim](JN25-revoked-researcher-logs-in-by-a-claim.md) |
 | JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
+| JN26 | [A revocation exits with 0 although a gateway goes on serving that token](JN26-removal-overlooks-a-gateway-without-a-seat.md) |
+| JN28 | [Beside nodes of 0.4.0, a withdrawn context stays on a disk, and a cut-off gateway misses revocations](JN28-faults-of-the-last-release-remain.md) |
 | JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
 | JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
@@ -679,10 +683,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | JN47 | [The first `deposit` at a very large lab can give up while the lab builds its hashes](JN47-first-deposit-builds-its-hashes.md) |
 | JN48 | [`lab watch --convert` can skip a vendor's file in silence](JN48-convert-skips-a-vendors-file.md) |
 | JN52 | [A late answer fails neither the short promise check nor any upgrade's](JN52-late-answers-fail-no-check.md) |
-| JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
-| JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
-| JN26 | [A revocation exits with 0 although a gateway goes on serving that token](JN26-removal-overlooks-a-gateway-without-a-seat.md) |
-| JN28 | [Beside nodes of 0.4.0, a withdrawn context stays on a disk, and a cut-off gateway misses revocations](JN28-faults-of-the-last-release-remain.md) |
+| JN63 | [Labs of four or more nodes are allowed, and are in no simulated schedule](JN63-labs-of-four-are-not-simulated.md) |
 | K1 | [After a restore, a bare number withdrew another deposit for good](K1-bare-number-removes-another-deposit.md) |
 | K2, F1430 | [`lab settle` dropped a deposit that had a receipt, and nothing named it](K2-settling-drops-a-receipt.md) |
 | K3 | [a lab was covered without a deposit that had a receipt, or with a withdrawn one](K3-forgetful-lab-is-covered.md) |
@@ -921,19 +922,21 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
-| SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
-| SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
 | SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
+| SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
 | SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
+| SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
 | TC1 | [A repeated `withdraw DIGEST` erased a later deposit, and said that it withdrew nothing](TC1-repeated-withdrawal-erases-a-revival.md) |
 | TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
+| TC3 | [A node that was dropped from a lab of three still confirms changes, which a lab of two can miss](TC3-dropped-node-confirms-changes.md) |
 | TC4 | [A start on a full disk forgets withdrawn scans whose hashes are whole](TC4-start-on-a-full-disk-forgets-hashes.md) |
 | TC7 | [After a failed replacement is erased, the live deposit can never be restored from its own files](TC7-erased-replacement-bars-the-live-file.md) |
+| TC6 | [A listed peer that has not answered lifts the hold for a dropped node](TC6-unstarted-peer-hides-a-dropped-node.md) |
 | TC8 | [With one damaged copy, `--replace` without a table erases a run's labels on every node](TC8-damaged-file-lets-a-replacement-drop-labels.md) |
 | TF1 | [Python drops the first spectrum of a stream in a progress bar, and calls the answer complete](TF1-python-drops-the-first-spectrum-of-a-stream.md) |
 | TF2 | [`lab watch` deposits the matches that `identify` did not identify](TF2-watch-deposits-matches-that-identify-rejected.md) |
@@ -941,13 +944,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TF5 | [`follow` hides a match that another mesh once had, and repeats sightings when the list of gateways changes](TF5-follow-hides-a-match-that-another-mesh-had.md) |
 | TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
 | TF7 | [`lab watch` deposits a run that its curator has declined, once its table is written anew](TF7-declined-run-is-deposited-with-its-next-table.md) |
-| TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
-| TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
-| TC3 | [A node that was dropped from a lab of three still confirms changes, which a lab of two can miss](TC3-dropped-node-confirms-changes.md) |
-| TC6 | [A listed peer that has not answered lifts the hold for a dropped node](TC6-unstarted-peer-hides-a-dropped-node.md) |
 | TO1 | [A node of three vouches with a replaced machine, so `complete` answers show a removed disease](TO1-replaced-machine-vouches-through-a-peer.md) |
 | TO2 | [A node that is moved from an early backup goes on alone, and a lab of two loses a deposit with one disk](TO2-early-backup-makes-a-lone-node.md) |
+| TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO4 | [Two further nodes confirm changes while the lab's handover is open](TO4-further-nodes-bypass-a-handover.md) |
+| TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |
