@@ -170,13 +170,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | A18 | [the daily check of the log read the page cache](A18-check-reads-the-cache.md) |
 | AS1 | [With Google, the former holder of an address can log in under a listed name, and keep it](AS1-former-holder-of-an-address-takes-a-name.md) |
 | AS2 | [With Keycloak on LDAP, a newcomer logs in as the leaver whose user name they got](AS2-reused-subject-gets-another-persons-name.md) |
+| AS3 | [While one replica is down, a clean restart of another's container stops the directory if that has an init](AS3-replica-under-an-init-leaves-no-witness.md) |
+| AS4 | [While one replica is down, a clean restart of another stops the directory if systemd has cleaned `/dev/shm`](AS4-removed-witness-goes-unnoticed.md) |
 | AS7 | [With Entra ID and the default settings, nobody can log in](AS7-entra-id-admits-nobody.md) |
 | AS8 | [With Entra ID, a new client locks everybody out of their names](AS8-new-client-locks-everybody-out.md) |
 | AS9 | [With AD FS, no login begins](AS9-both-names-of-the-page-stop-every-login.md) |
-| AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
-| AS3 | [While one replica is down, a clean restart of another's container stops the directory if that has an init](AS3-replica-under-an-init-leaves-no-witness.md) |
-| AS4 | [While one replica is down, a clean restart of another stops the directory if systemd has cleaned `/dev/shm`](AS4-removed-witness-goes-unnoticed.md) |
 | AS11 | [On NFS, a power cut leaves spectra that no withdrawal erases](AS11-nfs-keeps-unfinished-uploads.md) |
+| AS14 | [One sound login is refused, and two refusals give the wrong reason](AS14-sound-replies-of-a-provider-are-refused.md) |
 | B1 | [MS2PIP 4's libraries got modifications on the wrong residue](B1-modification-on-the-wrong-residue.md) |
 | B2 | [Python and the web page dropped entries that the commands read](B2-python-drops-entries.md) |
 | B3 | [Python called a run complete, with a coverage that its hits contradicted](B3-uneven-coverage-was-hidden.md) |
@@ -662,19 +662,19 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | J34 | [One match of `Decoy_receptor_3` passes a search without decoys](J34-decoy-receptor-passes-a-search-without-decoys.md) |
 | JN3, CO12 | [A late `replace=known` erases a later reading](JN3-late-plain-replace-erases-a-later-reading.md) |
 | JN4 | [A late correction brings a removed disease back](JN4-late-plain-correction-undoes-a-later-one.md) |
+| JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
 | JN7 | [An adoption withdraws and erases a deposit unasked](JN7-adoption-takes-a-replacement-that-it-never-asked-about.md) |
+| JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
 | JN11 | [A late replacement revives a withdrawn run](JN11-late-plain-replace-revives-a-withdrawn-run.md) |
 | JN12 | [A plain upload revives a retired deposit](JN12-plain-upload-revives-a-retired-run.md) |
-| JN5 | [A receipt without a tip is lost in silence](JN5-receipt-without-a-tip-is-lost-in-silence.md) |
-| JN10 | [After a restore of whole machines, an early upload gets the number of another receipt](JN10-early-upload-takes-a-receipts-number.md) |
 | JN13 | [A plain upload doubles live scans with no word](JN13-plain-upload-doubles-scans-in-silence.md) |
 | JN14 | [`lab watch` revives a withdrawn run whose peaks were picked anew](JN14-watch-revives-a-run-whose-peaks-were-picked-anew.md) |
 | JN20 | [A filtered run hides a correction in its middle, and `follow` prints a match that a rival rules out](JN20-filtered-search-hides-a-correction.md) |
 | JN24 | [A USI whose data set is not yet public leaves the lab with its run's name](JN24-private-accession-leaves-in-a-usi.md) |
 | JN25 | [A revoked researcher logs in again by a claim](JN25-revoked-researcher-logs-in-by-a-claim.md) |
-| JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
 | JN26 | [A revocation exits with 0 although a gateway goes on serving that token](JN26-removal-overlooks-a-gateway-without-a-seat.md) |
 | JN28 | [Beside nodes of 0.4.0, a withdrawn context stays on a disk, and a cut-off gateway misses revocations](JN28-faults-of-the-last-release-remain.md) |
+| JN30 | [A killed `invite-labs` leaves hidden drafts of invitations, and `psms.pin` can have a formula](JN30-killed-invitations-leave-hidden-drafts.md) |
 | JN36 | [A node that has just restarted may erase a file whose record is on its way, and be `damaged`](JN36-restarted-node-forgets-a-record.md) |
 | JN38 | [At the limit of load, about one answer in a hundred comes after its deadline](JN38-answers-are-late-at-full-size.md) |
 | JN39 | [At the limit of load, refusals come after their deadline](JN39-refusals-are-late-at-full-size.md) |
@@ -806,14 +806,14 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | OP3 | [After a restore, a researcher whom a claim admitted escapes the group that a lab blocks](OP3-restore-frees-a-claims-researcher-from-a-blocked-group.md) |
 | OP4 | [A researcher who is listed again is not put into the row's groups, and nothing says so](OP4-relisted-researcher-lacks-the-rows-groups-in-silence.md) |
 | OP5 | [The documented step after a restore of the administrator's folder does not mend the list of logins](OP5-repeated-sheet-does-not-mend-a-restored-login-list.md) |
-| OP8 | [After the directory and the administrator's folder are restored together, no flag lets a sheet be repeated](OP8-sheet-fails-after-both-restores.md) |
-| OP10 | [A guest who is later listed keeps a second name, so the row's groups, date and revocation miss them](OP10-listed-guest-keeps-a-second-name.md) |
-| OP12 | [Once a listed person's address changes, their row's date no longer counts](OP12-row-with-a-new-address-loses-its-date.md) |
-| OP14 | [Repeating the log after a restore revokes those whom a later sheet has listed](OP14-repeated-sync-revokes-later-newcomers.md) |
 | OP6 | [During a handover, `admin retire` exits with 0 and says that the hits have stopped, while the old machine gives them](OP6-retire-overlooks-the-replaced-machine.md) |
 | OP7 | [A change of the policy exits with 0 while a revoked peer, for which the node refuses deposits, follows the old one](OP7-policy-overlooks-a-revoked-peer.md) |
+| OP8 | [After the directory and the administrator's folder are restored together, no flag lets a sheet be repeated](OP8-sheet-fails-after-both-restores.md) |
+| OP10 | [A guest who is later listed keeps a second name, so the row's groups, date and revocation miss them](OP10-listed-guest-keeps-a-second-name.md) |
 | OP11 | [A cut-off gateway gets the notice of a revoked researcher, and does not obey it](OP11-cut-off-gateway-ignores-a-dismissal.md) |
+| OP12 | [Once a listed person's address changes, their row's date no longer counts](OP12-row-with-a-new-address-loses-its-date.md) |
 | OP13 | [A directory that begins again at level 16 never gets the deposits' dates back](OP13-emptied-directory-never-gets-the-dates-back.md) |
+| OP14 | [Repeating the log after a restore revokes those whom a later sheet has listed](OP14-repeated-sync-revokes-later-newcomers.md) |
 | P1 | [a replaced machine that woke up spoke for its lab](P1-replaced-machine-speaks-for-its-lab.md) |
 | P2 | [a newcomer that was invited under a member's name became that member](P2-newcomer-becomes-a-member.md) |
 | P3 | [a node published another lab's log as its own deposits](P3-lab-publishes-another-labs-log.md) |
@@ -922,12 +922,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | S50 | [A node without the directory vouches for a lab that its peer knows to be damaged](S50-peer-vouches-for-a-damaged-lab.md) |
 | S51 | [After a restore of a backup of level 15, a node can forget a block](S51-backup-of-level-15-unblocks-at-a-starting-node.md) |
 | S52 | [A restart of the directory gives curators 403](S52-restart-gives-curators-403.md) |
-| SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
 | SU1 | [A tip that failed once is not written again, so a restore undoes a correction in silence](SU1-failed-tip-is-never-written-again.md) |
 | SU2 | [A context that was given by sending the file again is lost in silence](SU2-first-context-is-lost-in-silence.md) |
 | SU3 | [A retirement after a restore erased a replacement that had a receipt](SU3-retirement-erases-a-replacement-with-a-receipt.md) |
 | SU4 | [If the machine that took a correction is lost, a restore undoes the correction in silence](SU4-correction-is-in-only-one-nodes-tip.md) |
 | SU5 | [A restore forgets a withdrawal by digest in silence, and an adoption then publishes that file](SU5-restore-forgets-a-withdrawal-by-digest.md) |
+| SU7 | [Any file may replace a withdrawn deposit, and is then erased with it](SU7-another-run-replaces-a-withdrawn-deposit.md) |
 | SU9 | [A later version of a library revives the scans that a withdrawal took out of it](SU9-later-version-revives-what-a-withdrawal-took-out.md) |
 | T1, T3, T4, T5, T6, T7, T8, T9, T10 | [Tests were eased after they failed](T1-tests-were-eased.md) |
 | T12 | [A revocation that a node has saved without its seal is lost in a restore](T12-revocation-without-its-seal-is-lost.md) |
@@ -935,8 +935,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TC2 | [A node that lagged confirmed a file's withdrawal, and the file stayed searched](TC2-lagging-node-leaves-a-withdrawn-file.md) |
 | TC3 | [A node that was dropped from a lab of three still confirms changes, which a lab of two can miss](TC3-dropped-node-confirms-changes.md) |
 | TC4 | [A start on a full disk forgets withdrawn scans whose hashes are whole](TC4-start-on-a-full-disk-forgets-hashes.md) |
-| TC7 | [After a failed replacement is erased, the live deposit can never be restored from its own files](TC7-erased-replacement-bars-the-live-file.md) |
 | TC6 | [A listed peer that has not answered lifts the hold for a dropped node](TC6-unstarted-peer-hides-a-dropped-node.md) |
+| TC7 | [After a failed replacement is erased, the live deposit can never be restored from its own files](TC7-erased-replacement-bars-the-live-file.md) |
 | TC8 | [With one damaged copy, `--replace` without a table erases a run's labels on every node](TC8-damaged-file-lets-a-replacement-drop-labels.md) |
 | TF1 | [Python drops the first spectrum of a stream in a progress bar, and calls the answer complete](TF1-python-drops-the-first-spectrum-of-a-stream.md) |
 | TF2 | [`lab watch` deposits the matches that `identify` did not identify](TF2-watch-deposits-matches-that-identify-rejected.md) |
@@ -1114,8 +1114,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W551, W552, W553, W554, W555 | [What a lab did wrong when disks of an abandoned history came back](W551-keeping-erases-the-last-reading.md) |
 | W556, W557 | [A node adopted a reading that never had a number, and erased one that had](W556-another-reading-is-adopted.md) |
 | W558, W559, W560, W561, W562 | [What the million schedules at 14b2d6fc found and we fixed](W558-what-the-second-million-found.md) |
-| W564 | [After a restore, a node listed a deposit as lost while its peer had the file](W564-deposit-is-briefly-called-lost.md) |
 | W563 | [A gateway that has seen two histories of a lab lets it vouch for the longer](W563-gateway-trusts-the-longer-history.md) |
+| W564 | [After a restore, a node listed a deposit as lost while its peer had the file](W564-deposit-is-briefly-called-lost.md) |
 | W570 | [A deposit that had lost its record came back without its confirmed context](W570-context-goes-with-a-lost-record.md) |
 | W571 | [One restore of the directory could double a library](W571-restore-doubles-a-library.md) |
 | W572 | [After a loss, a library got a new number beside a copy of its scans](W572-library-is-adopted-beside-its-copy.md) |
