@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
-INSTALLED = {"cryptography", "numpy", "pandas", "playwright", "pyarrow", "spectramesh", "tqdm"}
+INSTALLED = {"pyteomics", "cryptography", "numpy", "pandas", "playwright", "pyarrow", "spectramesh", "tqdm"}
 """By .ci/environment."""
 
 

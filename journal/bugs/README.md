@@ -119,6 +119,14 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
+| TR1 | [After one try with the other mesh's token, `follow` hides a match for good](TR1-refused-try-joins-two-meshes.md) |
+| TR2 | [A FASTA file with dots for gaps turns a detected protein into `not_detected`](TR2-gaps-are-read-as-stops.md) |
+| TR3 | [One unlabelled match makes a positive TMT run `not_detected`](TR3-one-plain-match-makes-a-labelled-run-negative.md) |
+| TR4 | [A Glu-C sample is `not_detected` for a protein that is held only as tryptic peptides](TR4-sample-of-another-enzyme-is-not-detected.md) |
+| TR5 | [A lab that misses one request for marks hides a correction from a run with `--where`](TR5-short-stall-hides-a-correction.md) |
+| TR6 | [A merge with a folder of 0.5.0 turns a positive sample's `not_searchable` into `not_detected`](TR6-merge-trusts-holdings-of-050.md) |
+| TR7 | [Python's `seen` gives no warning for an ion trap's scans that come from pyteomics](TR7-python-says-nobody-saw-an-ion-traps-scan.md) |
+| TR8 | [With one look-up for a whole merge, a sample of another chemistry gets a false `other_forms`](TR8-one-look-up-gives-a-merge-a-false-reason.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
