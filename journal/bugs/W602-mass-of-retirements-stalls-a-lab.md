@@ -10,10 +10,13 @@ That was so in all four runs at 14b2d6fc. One run at 5097b25a had no stall, and 
 ## Suspected cause
 
 A profile has the lab's one async thread inserting marks, hashing them, and building the tip's standing withdrawals (`links.rs`, `standing_withdrawals.rs`). Those came with the fix of W495, and are made for all retirements in a few turns.
+A second profile of 0.5.0 has no single hot spot: `ChainUpkeep::close_retired` closes every link in one turn, and `end_links` ends them all in another.
+Slices would end the stall. We have not built them, since a node would then know of a retirement whose links are still open, and the simulation has no such state.
 We have not measured whether a later start stalls too.
 
 ## Tests
 
+[`mass_of_retirements_stalls_a_lab`](../../checks/probes/coverage/mass_of_retirements_stalls_a_lab.py) is expected to fail. In its first run 307 of 746 searches called the lab `stalled`.
 The probe of E7 and W100 ends as not staged, so nothing now shows that a long list leaves searches alone.
 
 ## Proposed fix
