@@ -27,9 +27,10 @@ def on_a_full_disk():
 
 with staged("--labs", 1) as mesh:
     (node,) = mesh.nodes("lab")
-    data, beside = Path(node["data_dir"]), config_path(node).parent
+    data, beside = Path(node["data_dir"]), config_path(node).parent / "policy.toml.withdrawn-hashes"
     stop(mesh, node)
     if "lost" not in sys.argv:
+        beside.mkdir(exist_ok=True)
         beside.chmod(0o500)
     start(mesh, node)
     until("a deposit", lambda: mesh.deposit(0, library(range(1, 21)).encode()) == 201)
