@@ -1,0 +1,16 @@
+# TG5: At level 18, a folder that 0.5.0 backed up brings back old dates and addresses
+
+Found by the tester of the fixes of logins.
+
+## How it shows, and why
+
+- **Promise.** login.md: from level 18 on, "each row's date and the hash of its address" outlast a restore of the administrator's folder. The changelog adds "once you repeat the sheet".
+- **It takes** a row that 0.5.0 changed after the folder's backup, the upgrade with `raise-level` and a repeated sheet, and one restore of that folder.
+- **What happens.** A stranger with the mistyped address gets the name `di`, as in OP5. `bo`, who is listed for two more days, gets a token of 14.
+- **0.5.0** has OP5 itself.
+- **Cause.** `Stored::into_entry` (`crates/admin/src/login_records.rs`) gives every row of 0.5.0 the edition 1. A repeated sheet changes nothing, so the directory gets edition 1 too. Of equal editions, `People::add` keeps the folder's.
+- **Proposed fix.** Give a row of edition 1 a clock's edition when a sheet repeats it. A row that `save` merely copies must keep 1, since it may come from a stale folder.
+
+## Tests
+
+- [`folder_of_050_brings_back_old_rows`](../../checks/probes/logins/folder_of_050_brings_back_old_rows.py)

@@ -1,0 +1,16 @@
+# TG6: A sheet with `--login --replace` undoes `remove-from-group`, and says nothing
+
+Found by the tester of the fixes of logins.
+
+## How it shows, and why
+
+- **Promise.** login.md, of a repeated sheet: "It undoes no `remove-from-group`."
+- **It takes** one of two steps that the guide asks for. One is `--replace` to correct an address before the first login. The other is `--replace` at level 17 after a restore of the folder, for anybody who was listed since the backup. Both were seen, and the probe stages the first.
+- **What happens.** The command exits with 0, and the person is back in the group that they were taken out of.
+- **0.5.0** keeps them out in the probe's scene, so this is new.
+- **Cause.** `judge` (`crates/admin/src/intake/listing.rs`) calls both rows new, and `join_groups` lifts the removals of every new row. The fix of OP4 needs that only for the removals that a revocation made.
+- **Proposed fix.** Lift only the removals that came with a revocation. Leave any other, with the warning that a repeated row gets.
+
+## Tests
+
+- [`corrected_address_undoes_a_removal_from_a_group`](../../checks/probes/logins/corrected_address_undoes_a_removal_from_a_group.py)
