@@ -92,6 +92,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | LG2 | [A lab that is asked although no window touches its bins charges for that](LG2-lab-that-is-asked-in-vain-charges.md) |
 | LG3 | [A file's name can put a formula into `psms.pin`](LG3-pin-file-can-have-a-formula.md) |
 | LG4 | [A leaf keeps the bins and the summary of a lab that has left it](LG4-leaf-keeps-a-former-labs-bins.md) |
+| LG5 | [`unbind-account --all` can lock everybody out, and its cure readmits a wrong account](LG5-allowing-all-again-readmits-a-wrong-account.md) |
+| LG6 | [A sync that is repeated as it was typed revokes those whom a later sheet has listed](LG6-retyped-sync-revokes-later-newcomers.md) |
 | LM1 | [A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts](LM1-removal-misses-a-cut-off-gateway.md) |
 | LM2 | [A researcher who may search a lab can read most of its contexts](LM2-researcher-reads-most-contexts.md) |
 | LM3 | [New gateways still get the precursor bins of a withdrawn deposit](LM3-bins-outlast-a-withdrawal.md) |
@@ -128,6 +130,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
 | TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
 | TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
+| TG1 | [With `--skip-existing`, a newcomer's row gives its groups and its date to a namesake](TG1-skipped-row-gives-its-rights-to-a-namesake.md) |
+| TG2 | [A sheet gives a second name to the address of a token's holder, even a revoked one](TG2-sheet-gives-a-token-holder-a-second-name.md) |
+| TG3 | [`unbind-account --all` lets a revoked person in again, under a new name](TG3-unbinding-frees-a-revoked-account.md) |
+| TG4 | [A guest whose address has changed gets a second name, and outlasts its revocation](TG4-revocation-misses-a-guest-whose-address-changed.md) |
+| TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
+| TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
+| TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
 | TR1 | [After one try with the other mesh's token, `follow` hides a match for good](TR1-refused-try-joins-two-meshes.md) |
 | TR2 | [A FASTA file with dots for gaps turns a detected protein into `not_detected`](TR2-gaps-are-read-as-stops.md) |
 | TR3 | [One unlabelled match makes a positive TMT run `not_detected`](TR3-one-plain-match-makes-a-labelled-run-negative.md) |
