@@ -121,6 +121,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
+| TG1 | [With `--skip-existing`, a newcomer's row gives its groups and its date to a namesake](TG1-skipped-row-gives-its-rights-to-a-namesake.md) |
+| TG2 | [A sheet gives a second name to the address of a token's holder, even a revoked one](TG2-sheet-gives-a-token-holder-a-second-name.md) |
+| TG3 | [`unbind-account --all` lets a revoked person in again, under a new name](TG3-unbinding-frees-a-revoked-account.md) |
+| TG4 | [A guest whose address has changed gets a second name, and outlasts its revocation](TG4-revocation-misses-a-guest-whose-address-changed.md) |
+| TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
+| TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
+| TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
 | TH1 | [A node that is sent a withdrawn run with other flags keeps only a part of its hashes, and then takes the other scans](TH1-node-learns-a-part-of-a-withdrawn-run.md) |
 | TH2 | [Once a lost deposit is retired and then withdrawn, every upload gets 409, also after an upgrade](TH2-withdrawing-a-retired-loss-stops-all-uploads.md) |
 | TH3 | [A later version of a library revives withdrawn scans whose peaks were picked anew](TH3-later-version-revives-scans-that-were-picked-anew.md) |
@@ -130,13 +137,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
 | TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
 | TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
-| TG1 | [With `--skip-existing`, a newcomer's row gives its groups and its date to a namesake](TG1-skipped-row-gives-its-rights-to-a-namesake.md) |
-| TG2 | [A sheet gives a second name to the address of a token's holder, even a revoked one](TG2-sheet-gives-a-token-holder-a-second-name.md) |
-| TG3 | [`unbind-account --all` lets a revoked person in again, under a new name](TG3-unbinding-frees-a-revoked-account.md) |
-| TG4 | [A guest whose address has changed gets a second name, and outlasts its revocation](TG4-revocation-misses-a-guest-whose-address-changed.md) |
-| TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
-| TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
-| TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
 | TR1 | [After one try with the other mesh's token, `follow` hides a match for good](TR1-refused-try-joins-two-meshes.md) |
 | TR2 | [A FASTA file with dots for gaps turns a detected protein into `not_detected`](TR2-gaps-are-read-as-stops.md) |
 | TR3 | [One unlabelled match makes a positive TMT run `not_detected`](TR3-one-plain-match-makes-a-labelled-run-negative.md) |
