@@ -127,12 +127,12 @@ def test_each_sequence_costs_one_spectrum_and_a_batch_that_does_not_fit_is_decli
 
 def test_an_answer_that_would_be_too_large_is_refused_and_the_package_halves_its_batch(guarded):
     twins = ["".join(letters) + "A" * 88 + "K" for letters in itertools.islice(itertools.product("IL", repeat=11), 2000)]
-    deposit(guarded, "lab-0002", twins[:100])
+    deposit(guarded, "lab-0002", twins[:150])
     client = spectramesh.Client.from_mesh(guarded.folder)
-    with pytest.raises(spectramesh.Rejected, match="too many forms"):
+    with pytest.raises(spectramesh.Rejected, match="send at most .* at once"):
         client._gateways.post("peptides", {"sequences": twins, "deadline_ms": PATIENT})
     found = client.lookup_sequences(twins, deadline_ms=PATIENT)
-    assert found.coverage.complete and found.results == dict.fromkeys(twins, {"lab-0002": dict.fromkeys(twins[:100], 1)})
+    assert found.coverage.complete and found.results == dict.fromkeys(twins, {"lab-0002": dict.fromkeys(twins[:150], 1)})
 
 
 def test_the_command_maps_proteins_and_marks_the_background(guarded, tmp_path):

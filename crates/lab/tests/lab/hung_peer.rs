@@ -23,6 +23,7 @@ fn a_deposit_does_not_wait_for_ever_for_a_peer_to_answer() {
                 match action {
                     Action::Read { .. } => due.push(Event::Read(Ok(page.clone()))),
                     Action::SaveLedger { .. } => due.push(Event::LedgerSaved(Ok(()))),
+                    Action::SaveTip(_) => due.push(Event::TipSaved(Ok(()))),
                     Action::Compare(peer, own) if second < 20 => {
                         let theirs = SyncMessage { is_saved: true, ..own };
                         due.push(Event::Compared(peer, Ok(("peer".into(), theirs))));

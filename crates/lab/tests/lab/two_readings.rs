@@ -39,6 +39,10 @@ fn run(boot: Boot, mut deposit: Option<NewDeposit>) -> Vec<Action> {
             due.extend(match action {
                 Action::Read { .. } => Some(Event::Read(Ok(page.clone()))),
                 Action::SaveLedger { .. } => Some(Event::LedgerSaved(Ok(()))),
+                Action::ReadNames { .. } => {
+                    let names = NamesPage { page: page.clone(), contexts: Vec::new() };
+                    Some(Event::NamesRead(Ok(names)))
+                }
                 Action::Describe(reason, _) => {
                     let file = FileDescription { deposit: read_by(OTHER), order: 1 };
                     Some(Event::Described(reason, vec![file]))
