@@ -964,3 +964,5 @@ These follow [the rule for changes](named-and-seen.md). Nobody else has checked 
 | The promise check, with `--upgrade-from` | It has no excuses for the last release, sends copies of withdrawn scans, and lacks REP-5. With `--mishaps`, an old binary must refill and no longer refuse, since level 18 has no format of the log | Stricter, but for the rule about a release that is refused now. No second reader yet |
 | Five probes of meshes with nodes of 0.4.0, and the old invitation in `serving_mesh_at_a_dropped_level_is_refused` | Deleted. Three other probes take 0.5.0 as the old release. `index_of_040_is_built_again` stops the mesh and does not go back, and JN15's probe plays the clone | Such nodes are refused, which a probe shows. `an_invitation_that_0_3_0_wrote_is_refused_and_replaces_no_key` stays. No second reader yet |
 | The simulation's receipts, and `a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one` | No receipt may come before its tip, and a full disk fails the tip too. The scene also fails a tip, and expects it to be written in the end, where it expected a mark. Its planted bug is now a confirmation without a tip | Stricter. No second reader yet |
+| `a_dot_is_a_stop` | It is now `a_dot_is_refused_where_a_stop_and_a_gap_differ` | Reading a dot as a stop was TR2. FI8's probe is unchanged. No second reader yet |
+| `test_the_results_that_a_release_has_saved_can_be_merged` | The two rows of `absent` must be `not_searchable`, and all else is as 0.5.0 wrote it | They rested on a holding without a form, which was TR6. No second reader yet |

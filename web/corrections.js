@@ -29,12 +29,13 @@ export async function checkFilter(answers, { options, token, signal }) {
 }
 
 /**
- * For a run that cannot search again: whether the filter kept other deposits for some of its batches than for others.
+ * For a run that cannot search again: whether the filter may have kept other deposits for some of its batches than for others.
  * @param {{options: Pick<Options, "where" | "deadline_ms">, token: string, signal: AbortSignal}} how
  * @param {() => Promise<Coverage[]>} run It gives the coverage of each batch.
  */
 export async function isCorrectedDuring(how, run) {
   const marks = await filterMarks(how.token, how.options, how.signal);
   const answers = (await run()).map((coverage) => /** @type {Answer} */ ({ marks, coverage }));
-  return (await checkFilter(answers, how)).corrected.size > 0;
+  const { corrected, isInDoubt } = await checkFilter(answers, how);
+  return corrected.size > 0 || (isInDoubt && answers.length > 1);
 }

@@ -14,13 +14,13 @@ Paths are below `crates/formats/src/`, unless they begin with `crates/`.
 
 ## Fix
 
-`read_fasta`, which every client uses, reads a dot as a stop.
+`read_fasta`, which every client uses, refuses a dot between residues. At first it read every dot as a stop, which caused [TR2](TR2-gaps-are-read-as-stops.md).
 
 ## Tests
 
 - [`fasta_dot_is_no_stop`](../../checks/probes/readers/fasta_dot_is_no_stop.py)
-- `a_dot_is_a_stop` in `crates/identify/src/fasta.rs`
+- `a_dot_is_refused_where_a_stop_and_a_gap_differ` in `crates/identify/src/fasta.rs`
 
 ## Cost
 
-None.
+Such a file must be rewritten with `*`.

@@ -118,6 +118,9 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | PG13 | [Some of the page's messages do not say what to do](PG13-messages-are-rough.md) |
 | RE1 | [`not_detected` is said of a protein that the labs hold only at another charge](RE1-protein-held-at-another-charge-is-not-detected.md) |
 | RE2 | [A `psm_utils.tsv` that 0.5.0 wrote is deposited with its weak matches](RE2-psm-utils-table-of-050-deposits-weak-matches.md) |
+| RE3 | [A run with a label that has no reporter ions is `not_detected` if ten plain peptides match](RE3-label-without-reporter-ions.md) |
+| RE4 | [`follow` takes a new mesh at an old address for the old one, and hides a match that both have](RE4-new-mesh-at-an-old-address.md) |
+| RE5 | [The table of `seen` says that no lab has seen an ion trap's scan, and only a warning corrects it](RE5-table-says-nobody-saw-an-ion-traps-scan.md) |
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
@@ -137,14 +140,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
 | TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
 | TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
-| TR1 | [After one try with the other mesh's token, `follow` hides a match for good](TR1-refused-try-joins-two-meshes.md) |
-| TR2 | [A FASTA file with dots for gaps turns a detected protein into `not_detected`](TR2-gaps-are-read-as-stops.md) |
-| TR3 | [One unlabelled match makes a positive TMT run `not_detected`](TR3-one-plain-match-makes-a-labelled-run-negative.md) |
-| TR4 | [A Glu-C sample is `not_detected` for a protein that is held only as tryptic peptides](TR4-sample-of-another-enzyme-is-not-detected.md) |
-| TR5 | [A lab that misses one request for marks hides a correction from a run with `--where`](TR5-short-stall-hides-a-correction.md) |
-| TR6 | [A merge with a folder of 0.5.0 turns a positive sample's `not_searchable` into `not_detected`](TR6-merge-trusts-holdings-of-050.md) |
-| TR7 | [Python's `seen` gives no warning for an ion trap's scans that come from pyteomics](TR7-python-says-nobody-saw-an-ion-traps-scan.md) |
-| TR8 | [With one look-up for a whole merge, a sample of another chemistry gets a false `other_forms`](TR8-one-look-up-gives-a-merge-a-false-reason.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
@@ -975,6 +970,14 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
 | TO4 | [Two further nodes confirm changes while the lab's handover is open](TO4-further-nodes-bypass-a-handover.md) |
 | TO5 | [A move by the guide's list of files forgets the withdrawn scans](TO5-move-forgets-withdrawn-scans.md) |
+| TR1 | [After one try with the other mesh's token, `follow` hides a match for good](TR1-refused-try-joins-two-meshes.md) |
+| TR2 | [A FASTA file with dots for gaps turns a detected protein into `not_detected`](TR2-gaps-are-read-as-stops.md) |
+| TR3 | [One unlabelled match makes a positive TMT run `not_detected`](TR3-one-plain-match-makes-a-labelled-run-negative.md) |
+| TR4 | [A Glu-C sample is `not_detected` for a protein that is held only as tryptic peptides](TR4-sample-of-another-enzyme-is-not-detected.md) |
+| TR5 | [A lab that misses one request for marks hides a correction from a run with `--where`](TR5-short-stall-hides-a-correction.md) |
+| TR6 | [A merge with a folder of 0.5.0 turns a positive sample's `not_searchable` into `not_detected`](TR6-merge-trusts-holdings-of-050.md) |
+| TR7 | [Python's `seen` gives no warning for an ion trap's scans that come from pyteomics](TR7-python-says-nobody-saw-an-ion-traps-scan.md) |
+| TR8 | [With one look-up for a whole merge, a sample of another chemistry gets a false `other_forms`](TR8-one-look-up-gives-a-merge-a-false-reason.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |

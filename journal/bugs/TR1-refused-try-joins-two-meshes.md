@@ -1,6 +1,6 @@
 # TR1: After one try with the other mesh's token, `follow` hides a match for good
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -10,10 +10,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** hides the match as well, even without the slip (TF5).
 - **Cause.** `State::turn_to` in `crates/cli/src/commands/follow/state.rs` adds the URLs and the token to the first mesh that shares one of them. `run` saves that before any request.
 
-## Proposed fix
+## Fix
 
-Learn a sign only once a gateway has accepted that token. It is sounder still to know a mesh by something that its gateways say, such as a digest of its authority's key.
+`follow` saves nothing of its gateways and token until a gateway has answered with them. A new mesh at an old address is still taken for the old one, which is [RE4](RE4-new-mesh-at-an-old-address.md).
 
 ## Tests
 
-[`refused_try_makes_follow_hide_a_match`](../../checks/probes/clients/refused_try_makes_follow_hide_a_match.py) is expected to fail.
+- [`refused_try_makes_follow_hide_a_match`](../../checks/probes/clients/refused_try_makes_follow_hide_a_match.py)
+- `test_follow_remembers_nothing_of_a_refused_try` in `python/tests/test_negative_results.py`
+
+## Cost
+
+The state is written once more at each start.

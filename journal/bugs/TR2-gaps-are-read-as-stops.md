@@ -1,6 +1,6 @@
 # TR2: A FASTA file with dots for gaps turns a detected protein into `not_detected`
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -10,10 +10,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** says `detected`. The fix of FI8 brought this.
 - **Cause.** `read_fasta` in `crates/identify/src/fasta.rs` takes every dot for a stop.
 
-## Proposed fix
+## Fix
 
-A dot can mean either, so do not guess in silence. Warn with the count of dots inside proteins, and say how they were read. Refuse a file with runs of three or more, and name both cures: dashes for gaps, and `*` for stops.
+A dot between two residues of a chain is refused, and the message names both cures. At a chain's end it is left out, since a stop and a gap give the same peptides there. A warning would have left one of the two readings wrong.
 
 ## Tests
 
-[`gaps_of_an_alignment_are_read_as_stops`](../../checks/probes/identification/gaps_of_an_alignment_are_read_as_stops.py) is expected to fail.
+- [`gaps_of_an_alignment_are_read_as_stops`](../../checks/probes/identification/gaps_of_an_alignment_are_read_as_stops.py)
+- `a_dot_is_refused_where_a_stop_and_a_gap_differ` in `crates/identify/src/fasta.rs`
+
+## Cost
+
+Files of IMGT, which 0.5.0 read rightly, and gffread's with a stop inside a protein, must be rewritten once.

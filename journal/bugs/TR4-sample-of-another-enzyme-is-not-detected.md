@@ -1,6 +1,6 @@
 # TR4: A Glu-C sample is `not_detected` for a protein that is held only as tryptic peptides
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -10,10 +10,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** counts any held peptide too (US7). RE1 names only the charge.
 - **Cause.** `find_holdings` in `crates/client/src/identification/holdings.rs` looks up tryptic peptides, and `Reach::could_match` asks only about modifications.
 
-## Proposed fix
+## Fix
 
-Put the file's `Enzymes`, which the inference already has, into `Reach`. Count a holding only if they can cut that peptide out of the protein.
+A file's `Reach` has its `Cleavage`, the sites that its confident peptides show, and a holding counts only if those cut it out of the protein. `Enzymes` would not do, since it always grants trypsin. The reason is `other_enzyme`.
 
 ## Tests
 
-[`sample_of_another_enzyme_is_not_detected`](../../checks/probes/identification/sample_of_another_enzyme_is_not_detected.py) is expected to fail.
+- [`sample_of_another_enzyme_is_not_detected`](../../checks/probes/identification/sample_of_another_enzyme_is_not_detected.py)
+- `test_a_file_is_negative_only_if_its_own_matches_show_that_it_could_be_positive` in `python/tests/test_negative_results.py`
+
+## Cost
+
+Only tryptic peptides are looked up, so a sample of another enzyme is `not_detected` only where a hit shows that a lab holds such a peptide.

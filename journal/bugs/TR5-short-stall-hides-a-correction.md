@@ -1,6 +1,6 @@
 # TR5: A lab that misses one request for marks hides a correction from a run with `--where`
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -10,10 +10,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** never notices the correction (JN20).
 - **Cause.** `FilterWatch::note` in `crates/client/src/corrections.rs` compares only the labs that gave both marks, and `watching_filter` does not ask which covered labs gave none. From the code, `seen`, `lookup --fasta` and Python share that.
 
-## Proposed fix
+## Fix
 
-Hold the marks against the run's coverage. Ask a silent lab again at the end, and call the run uneven, with the lab's name, if either mark is still lacking.
+`FilterWatch::expect` holds the marks against the labs that the run has covered. One that has missed either request makes the run uneven, and a warning names it. That holds for `search`, `seen`, `lookup --fasta`, `identify` and Python. The page calls such a run uneven too. A silent lab is not asked again.
 
 ## Tests
 
-[`short_stall_hides_a_correction`](../../checks/probes/clients/short_stall_hides_a_correction.py) is expected to fail.
+- [`short_stall_hides_a_correction`](../../checks/probes/clients/short_stall_hides_a_correction.py)
+- `a_covered_lab_that_misses_either_mark_is_in_doubt` in `crates/client/src/corrections.rs`
+
+## Cost
+
+Such a run is called uneven even if nothing was corrected.

@@ -1,6 +1,6 @@
 # TR6: A merge with a folder of 0.5.0 turns a positive sample's `not_searchable` into `not_detected`
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -10,10 +10,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** says `not_detected` in any case (US7).
 - **Cause.** 0.5.0 saved no form, and `Reach::could_match` in `crates/client/src/identification/reach.rs` lets a holding without one match every file.
 
-## Proposed fix
+## Fix
 
-Drop holdings without a form when a part is read. A part that had only such holdings counts as not looked up.
+A holding without a form proves nothing. Its protein has the reason `needs --look-up-proteins`, unless a later run in the merge has looked it up.
 
 ## Tests
 
-[`merge_of_050_calls_an_unmatchable_protein_not_detected`](../../checks/probes/identification/merge_of_050_calls_an_unmatchable_protein_not_detected.py) is expected to fail.
+- [`merge_of_050_calls_an_unmatchable_protein_not_detected`](../../checks/probes/identification/merge_of_050_calls_an_unmatchable_protein_not_detected.py)
+- `test_the_results_that_a_release_has_saved_can_be_merged` in `python/tests/test_study.py`
+
+## Cost
+
+A merge of folders of 0.5.0 alone no longer has `not_detected` for a protein that no hit is of. One new run with `--look-up-proteins` brings that back.

@@ -1,6 +1,6 @@
 # TR7: Python's `seen` gives no warning for an ion trap's scans that come from pyteomics
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -11,10 +11,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** has no such warning at all (US10).
 - **Cause.** `Run::push` in `python/native/run.rs` and `Scan::of_stray` use `Acquisition::default()`.
 
-## Proposed fix
+## Fix
 
-Read the analyser, the profile flag and the window from an mzML dictionary, and pass them on. Give an ion trap's scan its own line in the table, as a sparse one has.
+The package reads the filter string and the profile flag of an mzML dictionary, and passes them to `seen` and `identify`. What is left is [RE5](RE5-table-says-nobody-saw-an-ion-traps-scan.md).
 
 ## Tests
 
-[`python_says_nobody_saw_an_ion_traps_scan`](../../checks/probes/clients/python_says_nobody_saw_an_ion_traps_scan.py) is expected to fail.
+- [`python_says_nobody_saw_an_ion_traps_scan`](../../checks/probes/clients/python_says_nobody_saw_an_ion_traps_scan.py)
+- `test_the_package_warns_of_an_ion_traps_scan_from_pyteomics` in `python/tests/test_negative_results.py`
+
+## Cost
+
+It was not measured.

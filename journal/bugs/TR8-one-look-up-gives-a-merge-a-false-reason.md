@@ -1,6 +1,6 @@
 # TR8: With one look-up for a whole merge, a sample of another chemistry gets a false `other_forms`
 
-It is open. Found at 952be189 by the tester of that commit's fixes.
+Found at 952be189 by the tester of that commit's fixes.
 
 ## How it shows, and why
 
@@ -10,10 +10,15 @@ It is open. Found at 952be189 by the tester of that commit's fixes.
 - **0.5.0** has neither forms nor this reason.
 - **Cause.** `find_holdings` in `crates/client/src/identification/holdings.rs` saves only the holdings that its own files need. `judge_samples` takes them for all that the labs hold.
 
-## Proposed fix
+## Fix
 
-Save for which reaches the look-up was made, and give the other files the reason `needs --look-up-proteins`.
+A look-up saves each form that it finds, and the proteins of which it has asked for every peptide. Only those can have `other_forms` or `other_enzyme`. Any other has `needs --look-up-proteins`.
 
 ## Tests
 
-[`one_look_up_gives_a_merge_a_false_reason`](../../checks/probes/identification/one_look_up_gives_a_merge_a_false_reason.py) is expected to fail.
+- [`one_look_up_gives_a_merge_a_false_reason`](../../checks/probes/identification/one_look_up_gives_a_merge_a_false_reason.py)
+- `test_a_merge_says_what_is_held_only_of_a_protein_that_was_looked_up_in_full` in `python/tests/test_negative_results.py`
+
+## Cost
+
+`mergeable.jsonl.gz` has an entry for each form that was found, where it had about one for each protein.

@@ -1,5 +1,6 @@
 //! Single requests, at whichever gateway will take them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -44,20 +45,25 @@ impl Gateways {
         Ok(to_json(answers))
     }
 
-    /// Call it before a run with the options of `request` and no `watch`, and after it with the one
-    /// that it gave. It then also gives a warning, if a corrected context has made the run uneven.
-    #[pyo3(signature = (request, watch=None))]
-    fn watch_filter(
+    /// Call it before a run with the options of `request`. It gives the watch for `filter_warning`.
+    fn watch_filter(&self, py: Python, request: &str) -> PyResult<String> {
+        let (client, request) = (self.client()?, from_json(request)?);
+        let mut watch = FilterWatch::default();
+        wait_for(py, client.corrected_labs(&request, &mut watch))?.map_err(raised)?;
+        Ok(serde_json::json!(watch).to_string())
+    }
+
+    /// If a corrected context may have made the run uneven that has `covered` these labs.
+    fn filter_warning(
         &self,
         py: Python,
         request: &str,
-        watch: Option<&str>,
-    ) -> PyResult<(String, Option<String>)> {
-        let (client, request) = (self.client()?, from_json(request)?);
-        let mut watch: FilterWatch = watch.map(from_json).transpose()?.unwrap_or_default();
-        let corrected =
-            wait_for(py, client.corrected_labs(&request, &mut watch))?.map_err(raised)?;
-        Ok((serde_json::json!(watch).to_string(), client::correction_warning(&corrected)))
+        watch: &str,
+        covered: BTreeMap<String, u32>,
+    ) -> PyResult<Option<String>> {
+        let (client, request, mut watch) = (self.client()?, from_json(request)?, from_json(watch)?);
+        let uneven = wait_for(py, client.uneven_labs(&request, &mut watch, &covered))?;
+        Ok(uneven.map_err(raised)?.warning())
     }
 
     /// The `request`, with only those counts of its `after` that still hold, and a warning if it has lost any.

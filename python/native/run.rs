@@ -110,22 +110,26 @@ impl Run {
     }
 
     /// Takes a spectrum that the package has checked, at this place of a sample. False once the run has failed.
+    /// `how` says whether it is known to be an ion trap's, and to be a profile.
     fn push(
         &mut self,
         py: Python,
         place: (usize, u32),
         file_name: Option<&str>,
         spectrum: Fields,
+        how: (bool, bool),
     ) -> PyResult<bool> {
         let ((file, place), (precursor_mz, mz, intensity, charge, id)) = (place, spectrum);
         let Some(input) = &mut self.input else { return Ok(false) };
         if let Some(gathered) = &self.gathered {
             gathered.lock().expect(NO_PANIC).marks[file].add(precursor_mz, &mz, &intensity);
         }
-        let scan = || Scan::of_stray((file, file_name), place, &id, precursor_mz);
-        input.scans.iter().for_each(|it| _ = it.send(scan()));
         let peaks = Spectrum { precursor_mz, charge: None, mz, intensity };
-        input.misfits.note(&Acquisition::default(), &peaks);
+        let (ion_trap, profile) = (how.0.then_some(true), how.1.then_some(true));
+        let how = Acquisition { ion_trap, profile, ..Acquisition::default() };
+        let scan = || Scan::of_stray((file, file_name), place, &id, &peaks, how);
+        input.scans.iter().for_each(|it| _ = it.send(scan()));
+        input.misfits.note(&how, &peaks);
         match input.add(file, QuerySpectrum { charge, ..QuerySpectrum::new(id, peaks) }) {
             Some(full) => Ok(wait_for(py, input.batches.send(full))?.is_ok()),
             None => Ok(true),

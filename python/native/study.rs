@@ -99,7 +99,8 @@ impl Study {
             refuse_copies(files, &marks).map_err(faulty)?;
             self.gathered.lock().expect(NO_PANIC).marks = marks;
         }
-        self.corrected_labs(py, &client)?;
+        wait_for(py, client.corrected_labs(&self.settings.request, &mut self.filter))?
+            .map_err(raised)?;
         match are_files {
             true => wait_for(py, client.warn_of_budget(&self.settings, 0)),
             false => Ok(None),
@@ -119,9 +120,11 @@ impl Study {
         refuse_copies(&settings.files, &marks).map_err(faulty)?;
         let mut run = py.detach(|| Identification::judge(settings, searched));
         (run.marks, run.summary.skipped) = (marks, skipped);
-        let corrected = self.corrected_labs(py, &client)?;
-        run.note_filter(&self.filter, &corrected);
-        let correction = client::correction_warning(&corrected);
+        let (request, covered) = (&self.settings.request, &run.summary.coverage.covered);
+        let uneven = wait_for(py, client.uneven_labs(request, &mut self.filter, covered))?
+            .map_err(raised)?;
+        run.note_filter(&self.filter, &uneven.all());
+        let correction = uneven.warning();
         if let Some(correction) = &correction {
             run.summary.uneven_coverage = true;
             run.note(correction.clone());
@@ -144,14 +147,6 @@ impl Study {
 }
 
 pub const NO_PANIC: &str = "gathering does not panic";
-
-impl Study {
-    /// The labs at which the filter keeps other deposits than at the last call.
-    fn corrected_labs(&mut self, py: Python, client: &client::Gateways) -> PyResult<Vec<String>> {
-        wait_for(py, client.corrected_labs(&self.settings.request, &mut self.filter))?
-            .map_err(raised)
-    }
-}
 
 /// The summary and the tables of `identify --merge`.
 #[pyfunction]

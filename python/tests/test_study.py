@@ -207,7 +207,9 @@ def test_a_merge_refuses_what_cannot_be_counted_together(study, parts, tmp_path)
 def test_the_results_that_a_release_has_saved_can_be_merged(study, tmp_path):
     for folder in (ROOT / "testdata/mergeable").iterdir():
         merge(study, folder, "-o", tmp_path)
-        assert (tmp_path / "samples.tsv").read_text() == (folder / "samples.tsv").read_text()
+        # 0.5.0 did not save the form in which a lab holds a protein without a hit, so that may be any.
+        unproven = (folder / "samples.tsv").read_text().replace("\tabsent\tnot_detected\t1\t\t", "\tabsent\tnot_searchable\t1\tneeds --look-up-proteins\t")
+        assert (tmp_path / "samples.tsv").read_text() == unproven
 
 
 def test_the_command_says_beforehand_that_the_budget_will_not_last(study, tmp_path):

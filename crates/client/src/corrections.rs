@@ -14,9 +14,9 @@ type Marks = BTreeMap<String, FilterMark>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FilterWatch {
     marks: Marks,
-    /// A try that was interrupted has searched deposits of these labs for which it had no mark.
+    /// The run has searched deposits of these labs for which it had no mark.
     unmarked: BTreeSet<String>,
-    /// These have given no mark since the run was resumed.
+    /// These have given no mark since they were last searched.
     #[serde(skip)]
     unheard: BTreeSet<String>,
 }
@@ -58,6 +58,13 @@ impl FilterWatch {
         }
     }
 
+    /// The run has searched so many deposits of these labs. Each is in doubt unless it has given a
+    /// mark before, and gives another now.
+    pub fn expect(&mut self, covered: &BTreeMap<String, u32>) {
+        // A deposit that has come since the mark is no correction.
+        self.resume(covered.iter().filter(|it| *it.1 > 0).map(|it| (it.0.clone(), 0)).collect());
+    }
+
     /// Returns the labs whose earlier answers no longer hold.
     pub fn note(&mut self, news: FilterNews) -> BTreeSet<String> {
         let mut corrected = BTreeSet::new();
@@ -78,21 +85,48 @@ impl FilterWatch {
         corrected
     }
 
-    /// The labs at which a correction between two tries may have gone unnoticed.
+    /// The labs at which a correction may have gone unnoticed.
     pub fn labs_in_doubt(&self) -> impl Iterator<Item = &String> {
         self.unmarked.union(&self.unheard)
     }
 }
 
-/// For a run that cannot search the `corrected` labs again.
-pub fn correction_warning(corrected: &[String]) -> Option<String> {
-    (!corrected.is_empty()).then(|| {
-        format!(
-            "The coverage is uneven: a context was corrected during the run, so --where has kept \
-             other deposits of {} for some spectra than for others.",
-            crate::printable(&corrected.join(", "))
-        )
-    })
+/// The labs at which a run's filter is not known to have kept the same deposits throughout.
+#[derive(Clone, Debug, Default)]
+pub struct UnevenLabs {
+    corrected: Vec<String>,
+    in_doubt: Vec<String>,
+}
+
+impl UnevenLabs {
+    pub fn all(&self) -> Vec<String> {
+        [&self.corrected[..], &self.in_doubt].concat()
+    }
+
+    /// For a run that cannot search them again.
+    pub fn warning(&self) -> Option<String> {
+        let named = |labs: &[String]| {
+            (!labs.is_empty()).then(|| crate::printable(&labs.join(", ")).into_owned())
+        };
+        let corrected = named(&self.corrected).map(|labs| {
+            format!(
+                "The coverage is uneven: a context was corrected during the run, so --where has kept \
+                 other deposits of {labs} for some spectra than for others."
+            )
+        });
+        let in_doubt = named(&self.in_doubt).map(|labs| {
+            format!(
+                "The coverage may be uneven: {labs} could not say whether a context was corrected \
+                 during the run, which changes what --where keeps. To be sure, repeat the run."
+            )
+        });
+        corrected.into_iter().chain(in_doubt).reduce(|first, second| format!("{first} {second}"))
+    }
+}
+
+#[cfg(feature = "native")]
+fn has_filter(options: &api::SearchRequest) -> bool {
+    options.filter.as_ref().is_some_and(|fields| !fields.is_empty())
 }
 
 #[cfg(feature = "native")]
@@ -104,7 +138,7 @@ impl crate::Gateways {
         options: &api::SearchRequest,
         watch: &mut FilterWatch,
     ) -> Result<Vec<String>, crate::Error> {
-        if options.filter.as_ref().is_none_or(|fields| fields.is_empty()) {
+        if !has_filter(options) {
             return Ok(Vec::new());
         }
         let api::SearchRequest { filter, labs, exclude_labs, as_of, after, deadline_ms, .. } =
@@ -122,17 +156,19 @@ impl crate::Gateways {
         Ok(Vec::from_iter(watch.note(news)))
     }
 
-    /// The outcome of a `run` with these `options`, and the labs at which a correction has changed
-    /// meanwhile what its filter keeps.
-    pub async fn watching_filter<T, Failure: From<crate::Error>>(
+    /// For a run that has `covered` these labs since the last call of [`Self::corrected_labs`].
+    pub async fn uneven_labs(
         &self,
         options: &api::SearchRequest,
-        run: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<(T, Vec<String>), Failure> {
-        let watch = &mut FilterWatch::default();
-        self.corrected_labs(options, watch).await?;
-        let outcome = run.await?;
-        Ok((outcome, self.corrected_labs(options, watch).await?))
+        watch: &mut FilterWatch,
+        covered: &BTreeMap<String, u32>,
+    ) -> Result<UnevenLabs, crate::Error> {
+        if !has_filter(options) {
+            return Ok(UnevenLabs::default());
+        }
+        watch.expect(covered);
+        let corrected = self.corrected_labs(options, watch).await?;
+        Ok(UnevenLabs { corrected, in_doubt: watch.labs_in_doubt().cloned().collect() })
     }
 
     /// It costs one spectrum of each lab's budget, or two if the lab has new deposits. `options` has a filter.
@@ -174,6 +210,17 @@ mod tests {
         assert!(!is_corrected(watch, hill(2, "b"), hill(1, "a")));
         assert!(!is_corrected(watch, hill(3, "c"), Marks::new()));
         assert!(is_corrected(watch, hill(3, "c"), hill(2, "a")));
+    }
+
+    #[test]
+    fn a_covered_lab_that_misses_either_mark_is_in_doubt() {
+        for (has_first, has_last) in [(true, true), (true, false), (false, true), (false, false)] {
+            let marks = |is_given| if is_given { hill(1, "a") } else { Marks::new() };
+            let watch = &mut FilterWatch::since(marks(has_first));
+            watch.expect(&[("hill".to_owned(), 2), ("empty".to_owned(), 0)].into());
+            assert!(!is_corrected(watch, marks(has_last), Marks::new()));
+            assert_eq!(watch.labs_in_doubt().count(), usize::from(!(has_first && has_last)));
+        }
     }
 
     #[test]

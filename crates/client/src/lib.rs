@@ -70,7 +70,7 @@ pub use contexts::{
     FILTER_HINT, FromDeposit, context_of, describe_context, describe_context_of, describe_shares,
     list_shares, shares_cell,
 };
-pub use corrections::{FilterNews, FilterWatch, correction_warning};
+pub use corrections::{FilterNews, FilterWatch, UnevenLabs};
 #[cfg(feature = "native")]
 pub use credentials::{Credentials, RetryListener};
 #[cfg(feature = "native")]

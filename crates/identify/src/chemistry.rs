@@ -55,6 +55,17 @@ impl Chemistry {
     }
 }
 
+/// Whether the peaks show two channels of TMT or iTRAQ, which tells the label without any match.
+pub fn has_reporter_ions(mz: &[f64]) -> bool {
+    const CHANNELS: [f64; 10] =
+        [114.111, 115.108, 116.112, 117.115, 126.128, 127.128, 128.131, 129.135, 130.138, 131.141];
+    /// It takes in a channel's N and C forms, and leaves out lysine's ion at 129.102.
+    const TOLERANCE: f64 = 0.008;
+    let low = || mz.iter().filter(|&&it| it < 132.0);
+    let is_there = |channel: &&f64| low().any(|it| (it - **channel).abs() <= TOLERANCE);
+    low().count() >= 2 && CHANNELS.iter().filter(is_there).count() >= 2
+}
+
 /// Each site with each of its modifications, or with none.
 fn states_of(form: &Composition) -> impl Iterator<Item = (Site, Option<&str>)> {
     let site_at = |position: usize| match position {

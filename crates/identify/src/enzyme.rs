@@ -1,16 +1,49 @@
 //! Where the enzymes of a run cut, as far as its peptides tell.
 
+use crate::excerpt::with_l_for_i;
+use crate::fasta::STOP;
 use crate::trypsin::{follows_a_site, is_terminus};
 
 /// Fewer peptides say nothing about their enzyme.
 const FEWEST_PEPTIDES: usize = 10;
+/// Among fewer tryptic peptides, under a tenth may end in R by chance.
+const FEWEST_FOR_LYS_C: usize = 50;
 /// After and before which residues Glu-C, chymotrypsin, Asp-N and LysargiNase cut.
 const USUAL: [(&str, &str); 4] = [("DE", ""), ("FLWY", ""), ("", "D"), ("", "KR")];
 
 /// A piece must have both its ends from one of them.
 pub(crate) struct Enzymes(Vec<Sites>);
 
+/// Where a sample is shown to be cut. Unlike [`Enzymes`], which say what it may have, it grants
+/// nothing that the peptides speak against.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cleavage(Sites);
+
+impl Cleavage {
+    pub(crate) fn of(peptides: &[&[u8]]) -> Cleavage {
+        let mut sites = Sites::of(peptides);
+        let tryptic = peptides.iter().filter(|it| !it.is_empty() && follows_a_site(it, it.len()));
+        if peptides.len() < FEWEST_FOR_LYS_C && 2 * tryptic.count() >= peptides.len() {
+            sites.after.extend(b"KR");
+            sites.after.sort_unstable();
+            sites.after.dedup();
+        }
+        Cleavage(sites)
+    }
+
+    /// Whether a sample with this protein would have that `sequence` as a peptide.
+    pub fn gives(&self, sequence: &str, protein: &str) -> bool {
+        let sequence = with_l_for_i(sequence.as_bytes());
+        with_l_for_i(protein.as_bytes()).split(|&it| it == STOP).any(|chain| {
+            (0..chain.len())
+                .filter(|&at| chain[at..].starts_with(&sequence))
+                .any(|at| self.0.can_end(chain, at) && self.0.can_end(chain, at + sequence.len()))
+        })
+    }
+}
+
 /// The residues at which one digest cuts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Sites {
     after: Vec<u8>,
     before: Vec<u8>,

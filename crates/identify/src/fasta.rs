@@ -11,7 +11,7 @@ const BLOCK: usize = 10;
 pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Result<()> {
     let not_fasta = || io::Error::other("it is not a FASTA file, which starts with >");
     let (mut header, mut residues) = (None::<String>, Vec::new());
-    let mut has_residues = false;
+    let (mut has_residues, mut is_after_dot) = (false, false);
     let mut take = |header: &str, residues: &[u8]| {
         has_residues |= residues.iter().any(|&it| it != STOP);
         take(header, residues);
@@ -31,6 +31,7 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
                 [] | [b';' | b'#', ..] => {}
                 [b'>', next @ ..] => {
                     let next = String::from_utf8_lossy(next).trim().to_owned();
+                    is_after_dot = false;
                     if let Some(header) = header.replace(next) {
                         take(&header, &std::mem::take(&mut residues));
                     }
@@ -50,16 +51,33 @@ pub(crate) fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8]))
                          broke off, get the file again. If a header has two lines, join them"
                     )));
                 }
-                letters => residues.extend(letters.iter().filter_map(|&letter| match letter {
-                    // gffread writes a stop as a dot.
-                    STOP | b'.' => Some(STOP),
-                    _ => letter.is_ascii_alphabetic().then(|| letter.to_ascii_uppercase()),
-                })),
+                letters => {
+                    for &letter in letters {
+                        if letter.is_ascii_alphabetic() || letter == STOP {
+                            if is_after_dot && letter != STOP {
+                                return Err(unclear_dot(number));
+                            }
+                            is_after_dot = false;
+                            residues.push(letter.to_ascii_uppercase());
+                        } else if letter == b'.' {
+                            // At the end of a chain, a stop and a gap give the same peptides.
+                            is_after_dot = residues.last().is_some_and(|&it| it != STOP);
+                        }
+                    }
+                }
             }
         }
     }
     take(&header.ok_or_else(not_fasta)?, &residues);
     has_residues.then_some(()).ok_or_else(|| io::Error::other("it has headers, but no residues"))
+}
+
+fn unclear_dot(line: u64) -> io::Error {
+    io::Error::other(format!(
+        "the residues of line {line} go on after a dot, which may be a stop, as gffread writes it, or \
+         a gap, as in an alignment. Write each stop as * and each gap as -, for example with \
+         sed '/^>/!s/[.]/*/g' or sed '/^>/!s/[.]/-/g'"
+    ))
 }
 
 /// Whether a line is a message or the rest of a header. Residues may be in either case, and have
@@ -90,8 +108,11 @@ mod tests {
     }
 
     #[test]
-    fn a_dot_is_a_stop() {
-        assert_eq!(residues_of("PEPK.AAK*GG.").unwrap(), "PEPK*AAK*GG*");
+    fn a_dot_is_refused_where_a_stop_and_a_gap_differ() {
+        for unclear in ["PEPK.AAK", "PEP....KAAK", "PEPK.\nAAK"] {
+            assert!(residues_of(unclear).unwrap_err().to_string().contains("each gap as -"));
+        }
+        assert_eq!(residues_of("..PEPK.*.AAK.\n>b\nGG..").unwrap(), "PEPK*AAKGG");
     }
 
     #[test]

@@ -34,11 +34,12 @@ mod trypsin;
 mod variant;
 mod warnings;
 
-pub use chemistry::Chemistry;
+pub use chemistry::{Chemistry, has_reporter_ions};
 pub use competition::{assess, assess_batch, assess_one_by_one, assess_prepared, search_options};
 pub use copies::Copies;
 pub use decoy::{DECOY_SHIFT, decoy_of, with_decoys};
 pub use digest::{background_holders, digest, digest_for, mark_background};
+pub use enzyme::Cleavage;
 pub use excerpt::{Excerpt, FastaEntry};
 pub use formats::CONFIDENT_MARGIN;
 pub use ions::{names_no_peptide, neutral_mass};

@@ -6,7 +6,7 @@ use api::Winner;
 use formats::{CONFIDENT_MARGIN, Composition};
 
 use crate::q_value::least_margin;
-use crate::{Chemistry, Copies, peptide_key};
+use crate::{Chemistry, Cleavage, Copies, peptide_key};
 
 /// Sequences are bare residues, with I written as L. Each has the margins of its spectra, without copies.
 #[derive(Clone, Debug, Default)]
@@ -15,8 +15,9 @@ pub struct Sample {
     pub(crate) confident: BTreeMap<String, Vec<f64>>,
     /// Those of the decoys that would have been confident as targets.
     pub(crate) decoys: BTreeMap<String, Vec<f64>>,
-    /// That of the confident matches.
+    /// These two are as the confident matches show them.
     pub chemistry: Chemistry,
+    pub cleavage: Cleavage,
 }
 
 impl Sample {
@@ -38,6 +39,8 @@ impl Sample {
             }
         }
         sample.chemistry = Chemistry::of(forms.values());
+        sample.cleavage =
+            Cleavage::of(&Vec::from_iter(sample.confident.keys().map(String::as_bytes)));
         sample
     }
 

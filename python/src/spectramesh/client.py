@@ -282,13 +282,14 @@ class Client:
         if not sequences:
             raise ValueError("give at least one sequence")
         options = {"where": lists_of(where), "context": True, "deadline_ms": deadline_ms}
-        with self._gateways.watching_filter(options) as corrections:
-            found = SequenceLookup._of(self._gateways.lookup_all({"sequences": list(dict.fromkeys(sequences)), **options}))
+        check_filter = self._gateways.watch_filter(options)
+        found = SequenceLookup._of(self._gateways.lookup_all({"sequences": list(dict.fromkeys(sequences)), **options}))
+        is_uneven = check_filter(found.coverage.covered)
         if not found.coverage.has_all_wanted:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=3)
         elif found.coverage.uneven:
             warnings.warn(str(found.coverage), UnevenCoverageWarning, stacklevel=3)
-        return replace(found, coverage=replace(found.coverage, uneven=True)) if corrections else found
+        return replace(found, coverage=replace(found.coverage, uneven=True)) if is_uneven else found
 
     def retired(self, coverage: Coverage, lab: str) -> list[int]:
         """The deposits of `lab` that were left out as retired. It asks a gateway if `coverage` omits them."""
@@ -342,18 +343,19 @@ class Client:
         skipped: list[str] = []
         answers = []
         # A study watches the filter itself, since its tables must know of a correction.
-        with self._gateways.watching_filter({} if study else options) as corrections:
-            # The run has no name here, so that an interruption drops it, which cancels it.
-            for batch in self._gateways.run(samples, _request(options), skipped if skip_invalid else None, study):
-                results = Result._all_of(batch)
-                if matches:
-                    matches.add(results, batch["assessments"])
-                answers.append(batch | {"results": results, "assessments": None})
+        check_filter = self._gateways.watch_filter({} if study else options)
+        # The run has no name here, so that an interruption drops it, which cancels it.
+        for batch in self._gateways.run(samples, _request(options), skipped if skip_invalid else None, study):
+            results = Result._all_of(batch)
+            if matches:
+                matches.add(results, batch["assessments"])
+            answers.append(batch | {"results": results, "assessments": None})
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
         self._list_retired_meanwhile(answers)
         answer = Answer._of(answers, skipped, options)
+        is_uneven = check_filter(answer.coverage.covered)
         native, later = self._gateways.native, json.dumps([{**options, "spectra": []}, answer.coverage._as_sent()])
         if (earlier := _described(after)) and (failure := json.loads(native.check_counts(earlier, later))):
             raise MeshError(for_python(failure))
@@ -363,7 +365,7 @@ class Client:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
             warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
-        return replace(answer, coverage=replace(answer.coverage, uneven=True)) if corrections else answer
+        return replace(answer, coverage=replace(answer.coverage, uneven=True)) if is_uneven else answer
 
 
 def _request(options: Mapping[str, Any]) -> str:

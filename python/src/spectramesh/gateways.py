@@ -2,10 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import json
 import warnings
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from itertools import islice
 from typing import Any
 
@@ -32,19 +31,19 @@ class Gateways:
         """The answer of each batch, for any number of sequences."""
         return json.loads(self.native.lookup_all(to_json(request)))
 
-    @contextlib.contextmanager
-    def watching_filter(self, options: Mapping[str, Any]) -> Iterator[list[str]]:
-        """Afterwards the list has the warning that was raised, if a corrected context has made the requests uneven."""
-        corrections: list[str] = []
+    def watch_filter(self, options: Mapping[str, Any]) -> Callable[[Mapping[str, int]], bool]:
+        """Call it before a run, and its result with what the run has covered. That warns, and is true, if a correction may have made the run uneven."""
         if not options.get("where"):
-            yield corrections
-            return
+            return lambda _: False
         request = to_json({**options, "spectra": []})
-        watch, _ = self.native.watch_filter(request)
-        yield corrections
-        if correction := self.native.watch_filter(request, watch)[1]:
-            corrections.append(correction)
-            warnings.warn(for_python(correction), UnevenCoverageWarning, stacklevel=5)
+        watch = self.native.watch_filter(request)
+
+        def is_uneven(covered: Mapping[str, int]) -> bool:
+            if warning := self.native.filter_warning(request, watch, dict(covered)):
+                warnings.warn(for_python(warning), UnevenCoverageWarning, stacklevel=4)
+            return bool(warning)
+
+        return is_uneven
 
     def run(self, samples: Sequence[Sample], request: str, skipped: list[str] | None, study: _native.Study | None) -> Generator[Any, None, None]:
         """Each batch's answer, as a gateway would give it, its `file` and the `rows` of its spectra in a table.
@@ -78,7 +77,7 @@ def _push_all(samples: Sequence[Sample], run: _native.Run, skipped: list[str] | 
         for place, entry in enumerate(entries_of(sample.source, sample.rows)):
             if not isinstance(entry, SpectrumError):
                 rows += sample.rows[place : place + 1]
-                if not run.push((file, place), sample.name, entry._fields()):
+                if not run.push((file, place), sample.name, entry._fields(), entry._how()):
                     return
                 continue
             fault = str(entry) if sample.name is None else f"{sample.name}: {entry}"

@@ -19,6 +19,7 @@ MAX_CHARGE = 255
 INFINITE_INTENSITY = 2.0**128 - 2.0**103
 #: Terms of mzML.
 MS_LEVEL, CHARGE, SELECTED_ION_MZ, OLD_MZ, WINDOW_TARGET = "MS:1000511", "MS:1000041", "MS:1000744", "MS:1000040", "MS:1000827"
+FILTER_STRING, PROFILE = "MS:1000512", "MS:1000128"
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,20 @@ class Spectrum:
 
     def _fields(self) -> tuple[float, Sequence[float], Sequence[float], int | None, str]:
         return self.precursor_mz, self.mz, self.intensity, self.charge, self.id
+
+    def _how(self) -> tuple[bool, bool]:
+        """Whether it is known to be an ion trap's, and to be a profile."""
+        return False, False
+
+
+@dataclass(frozen=True)
+class _Scan(Spectrum):
+    """A spectrum whose source says how it was measured."""
+
+    how: tuple[bool, bool] = (False, False)
+
+    def _how(self) -> tuple[bool, bool]:
+        return self.how
 
 
 @dataclass(frozen=True)
@@ -166,7 +181,14 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
     if len(mz) != len(intensity):
         raise ValueError(f"it has {len(mz)} m/z values but {len(intensity)} intensities")
     label = str(name or unnamed).encode(errors="replace")[:MAX_ID_BYTES].decode(errors="ignore")
-    return Spectrum(float(precursor), mz, intensity, _charge(charge), label)
+    fields = float(precursor), mz, intensity, _charge(charge), label
+    return _Scan(*fields, _how_measured(entry)) if _is_from_mzml(entry) else Spectrum(*fields)
+
+
+def _how_measured(entry: Mapping[str, Any]) -> tuple[bool, bool]:
+    """Thermo's filter string starts with the analyser."""
+    lines = (_term(it, FILTER_STRING, "filter string") for it in (entry, *entry.get("scanList", {}).get("scan", ())))
+    return any(str(it).startswith("ITMS ") for it in lines), _term(entry, PROFILE, "profile spectrum") is not None
 
 
 def _finite(values: Any, infinite: float) -> list[float]:

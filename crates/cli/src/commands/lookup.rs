@@ -98,10 +98,14 @@ async fn look_up_proteins(
     let options = SequencesRequest { deadline_ms, filter, context, ..Default::default() };
     let (sequences, filter) = (digest.sequences(), options.filter.clone());
     let choice = SearchRequest { deadline_ms, filter, ..Default::default() };
-    let looking_up = gateways.lookup_all(&sequences, &options);
-    let (mut run, corrected) = gateways.watching_filter(&choice, looking_up).await?;
-    run.summary.uneven_coverage |= !corrected.is_empty();
-    client::correction_warning(&corrected).inspect(|it| warn(it));
+    let watch = &mut client::FilterWatch::default();
+    gateways.corrected_labs(&choice, watch).await?;
+    let mut run = gateways.lookup_all(&sequences, &options).await?;
+    let uneven = gateways.uneven_labs(&choice, watch, &run.summary.coverage.covered).await?;
+    if let Some(warning) = uneven.warning() {
+        run.summary.uneven_coverage = true;
+        warn(&warning);
+    }
     if options.filter.is_some() && run.labs.is_empty() {
         warn(FILTER_HINT);
     }

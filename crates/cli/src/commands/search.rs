@@ -198,7 +198,9 @@ fn search(arguments: &Arguments<impl Matching>, format: Format) -> anyhow::Resul
     std::thread::scope(|threads| {
         let (sender, mut batches) = mpsc::channel(client::BATCHES_READ_AHEAD);
         let reader = threads.spawn(|| read_batches(arguments, &plan.options, sender, &progress));
-        let ((), corrected) = runtime.block_on(gateways.watching_filter(&plan.options, async {
+        let uneven = runtime.block_on(async {
+            let watch = &mut client::FilterWatch::default();
+            gateways.corrected_labs(&plan.options, watch).await?;
             let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
             let mut answers = std::pin::pin!(gateways.search_run(batches, &plan));
             while let Some(answered) = answers.try_next().await? {
@@ -208,9 +210,10 @@ fn search(arguments: &Arguments<impl Matching>, format: Format) -> anyhow::Resul
                 progress.set_prefix(summary.spectra.to_string());
                 progress.set_message(format!("{} labs missed", summary.coverage.missing.len()));
             }
-            anyhow::Ok(())
-        }))?;
-        if let Some(warning) = client::correction_warning(&corrected) {
+            let covered = &report.run.summary.coverage.covered;
+            anyhow::Ok(gateways.uneven_labs(&plan.options, watch, covered).await?)
+        })?;
+        if let Some(warning) = uneven.warning() {
             report.run.summary.uneven_coverage = true;
             progress.suspend(|| eprintln!("warning: {warning}"));
         }

@@ -128,6 +128,7 @@ impl Checkpoint {
     /// Forgets the batches that searched a lab at which the filter now keeps other deposits, and says
     /// how many. Call it before the first batch of each try, and after the last.
     pub fn forget_corrected(&mut self, news: FilterNews) -> io::Result<usize> {
+        self.filter.expect(&self.most_covered(&[])?);
         let (corrected, mut outdated) = (self.filter.note(news), BTreeSet::new());
         for (key, batch) in self.lines.keys().zip(self.coverages()) {
             outdated

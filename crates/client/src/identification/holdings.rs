@@ -52,7 +52,7 @@ impl Gateways {
             peptides.retain(|it| reference.is_specific(it));
             let known = Vec::from_iter(peptides.iter().filter_map(|it| of_hits.get(it)).flatten());
             let mut lacking = Vec::from_iter(&reaches);
-            lacking.retain(|reach| !known.iter().any(|it| reach.could_match(it)));
+            lacking.retain(|reach| !known.iter().any(|it| reach.could_match(it, entry)));
             open.extend((!peptides.is_empty()).then_some((place, peptides, lacking)));
         }
         let (mut holdings, mut missing) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
@@ -60,6 +60,7 @@ impl Gateways {
         let kept = reaches.last().map(|it| it.kept.clone()).unwrap_or_default();
         let all: usize = open.iter().map(|it| it.1.len()).sum();
         let first = if all <= MAX_LOOKUP_SEQUENCES { all } else { LIKELIEST };
+        let (mut exhausted, mut forms) = (BTreeSet::new(), BTreeSet::new());
         for (skipped, taken) in [(0, first), (first, all)] {
             let wanted = open.iter().flat_map(|it| it.1.iter().skip(skipped).take(taken).cloned());
             let wanted = Vec::from_iter(BTreeSet::from_iter(wanted));
@@ -67,15 +68,17 @@ impl Gateways {
             let coverage = &found.summary.coverage;
             missing.extend(coverage.wanted_but_missing().map(|it| (it.0.clone(), it.1.clone())));
             for (place, peptides, lacking) in &mut open {
+                exhausted.extend((peptides.len() <= skipped + taken).then_some(*place));
+                let entry = &reference.excerpt.entries[place];
                 let labs = peptides.iter().filter_map(|it| found.labs.get(it)).flatten();
                 for (lab, form) in labs.flat_map(|it| it.forms.keys().map(|form| (&it.lab, form))) {
                     let Some(&deposits) = as_of.get(lab) else { continue };
                     let (before, retired) = (lacking.len(), coverage.retired_count(lab));
                     let (kept, form) = (kept.get(lab).cloned(), Some(form.clone()));
                     let holding = Holding { lab: lab.clone(), deposits, retired, kept, form };
-                    lacking.retain(|reach| !reach.could_match(&holding));
-                    // Even a form that no file could match tells why a protein is not searchable.
-                    if lacking.len() < before || !holdings.contains_key(place) {
+                    lacking.retain(|reach| !reach.could_match(&holding, entry));
+                    // A form that no file here could match may serve another run's in a merge.
+                    if forms.insert((*place, holding.form.clone())) || lacking.len() < before {
                         holdings.entry(*place).or_default().insert(holding);
                     }
                 }
@@ -97,7 +100,8 @@ impl Gateways {
                 open.len()
             )
         });
-        run.reference.as_mut().expect("it was there").holdings = Some(holdings);
+        let reference = run.reference.as_mut().expect("it was there");
+        (reference.holdings, reference.exhausted) = (Some(holdings), exhausted);
         Ok(doubt.map(|doubt| run.note(doubt)).is_none())
     }
 }

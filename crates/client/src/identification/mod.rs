@@ -70,6 +70,9 @@ pub struct Scan {
     pub precursor_mz: f64,
     #[serde(with = "AcquisitionFields")]
     pub acquisition: Acquisition,
+    /// 0.5.0 did not save it.
+    #[serde(default)]
+    pub has_reporter_ions: bool,
 }
 
 impl Scan {
@@ -83,6 +86,7 @@ impl Scan {
             native_id: entry.native_id.clone(),
             precursor_mz: entry.spectrum.precursor_mz,
             acquisition: entry.acquisition,
+            has_reporter_ions: identify::has_reporter_ions(&entry.spectrum.mz),
         }
     }
 
@@ -92,7 +96,8 @@ impl Scan {
         (file, name): (usize, Option<&str>),
         place: u32,
         id: &str,
-        precursor_mz: f64,
+        spectrum: &spectra::Spectrum,
+        acquisition: Acquisition,
     ) -> Scan {
         let is_native = id
             .split(' ')
@@ -105,8 +110,19 @@ impl Scan {
             (_, None) => String::new(),
         };
         let format = if number.is_some() { formats::Format::MzMl } else { formats::Format::Mgf };
-        let (position, acquisition) = (place.into(), Acquisition::default());
-        Scan { file, place, position, number, format, native_id, precursor_mz, acquisition }
+        let (position, precursor_mz) = (place.into(), spectrum.precursor_mz);
+        let has_reporter_ions = identify::has_reporter_ions(&spectrum.mz);
+        Scan {
+            file,
+            place,
+            position,
+            number,
+            format,
+            native_id,
+            precursor_mz,
+            acquisition,
+            has_reporter_ions,
+        }
     }
 }
 

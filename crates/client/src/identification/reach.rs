@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use api::Coverage;
-use identify::Chemistry;
+use identify::{Chemistry, Cleavage, FastaEntry, sequence_of};
 use serde::{Deserialize, Serialize};
 
 use super::Identification;
@@ -32,6 +32,7 @@ pub(super) struct Reach {
     pub coverage: Arc<Coverage>,
     pub kept: Arc<KeptDeposits>,
     chemistry: Chemistry,
+    cleavage: Cleavage,
 }
 
 impl Reach {
@@ -41,8 +42,15 @@ impl Reach {
             && self.kept.get(&held.lab) == held.kept.as_ref()
     }
 
-    pub fn could_match(&self, held: &Holding) -> bool {
-        self.has_deposit_of(held) && held.form.as_ref().is_none_or(|it| self.chemistry.gives(it))
+    /// A holding without a form may be of any, so it proves nothing.
+    pub fn has_form_of(&self, held: &Holding) -> bool {
+        self.has_deposit_of(held) && held.form.as_ref().is_some_and(|it| self.chemistry.gives(it))
+    }
+
+    pub fn could_match(&self, held: &Holding, protein: &FastaEntry) -> bool {
+        self.has_form_of(held)
+            && (held.form.as_deref().and_then(sequence_of))
+                .is_some_and(|it| self.cleavage.gives(&it, &protein.residues))
     }
 }
 
@@ -52,7 +60,8 @@ impl Identification {
         let (mut all, mut places) = (Vec::new(), Vec::new());
         for (file, sample) in self.files.iter().zip(&self.samples) {
             let (coverage, kept) = (file.coverage.clone(), file.kept.clone());
-            let own = Reach { coverage, kept, chemistry: sample.chemistry.clone() };
+            let (chemistry, cleavage) = (sample.chemistry.clone(), sample.cleavage.clone());
+            let own = Reach { coverage, kept, chemistry, cleavage };
             let known = all.iter().position(|it| *it == own);
             places.push(known.unwrap_or(all.len()));
             all.extend(known.is_none().then_some(own));

@@ -61,6 +61,10 @@ pub(super) struct Reference {
     /// By a protein's place in the FASTA file: labs that a look-up has found to hold a specific
     /// peptide of it. `None` if the proteins were not looked up.
     pub holdings: Option<BTreeMap<u32, BTreeSet<Holding>>>,
+    /// The proteins of which a look-up has asked for every specific peptide. Of any other, the labs
+    /// may hold more forms.
+    #[serde(default)]
+    pub exhausted: BTreeSet<u32>,
 }
 
 impl Reference {
@@ -75,7 +79,12 @@ impl Reference {
                 .map_err(because("cannot use the file given with --background"))
         });
         let (background, of_background) = background.transpose()?.unzip();
-        Ok(Reference { hashes: (of_fasta, of_background), excerpt, background, holdings: None })
+        Ok(Reference {
+            hashes: (of_fasta, of_background),
+            excerpt,
+            background,
+            ..Reference::default()
+        })
     }
 
     /// `other` is from the same files.
@@ -84,6 +93,7 @@ impl Reference {
         if let Some((own, theirs)) = self.background.as_mut().zip(other.background) {
             own.extend(theirs);
         }
+        self.exhausted.extend(other.exhausted);
         if let Some(theirs) = other.holdings {
             let own = self.holdings.get_or_insert_default();
             theirs.into_iter().for_each(|(place, labs)| own.entry(place).or_default().extend(labs));

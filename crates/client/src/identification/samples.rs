@@ -13,11 +13,14 @@ use crate::printable;
 use crate::tables::Fill::{Number, Plain, Text, Whole};
 use crate::tables::{Sheet, TypedColumn, fill};
 
+/// A file needs so many confident matches, or else one for each so many spectra.
+const CONTROL_MATCHES: usize = 10;
+
 impl Identification {
     /// Says of each protein which files have it. Call it once the proteins are inferred.
     pub fn judge_samples(&mut self) -> io::Result<()> {
         let Some(reference) = &self.reference else { return Ok(()) };
-        let Reference { excerpt, background, holdings, .. } = reference;
+        let Reference { excerpt, background, holdings, exhausted, .. } = reference;
         let presence =
             Presence::judge(&self.samples, excerpt, background.as_ref(), self.settings.fdr)?;
 
@@ -42,14 +45,18 @@ impl Identification {
         }
         let obstacle = |reach: &Reach, protein: u32| {
             let own = || held.get(&protein).into_iter().flatten();
-            let obstacle = if own().any(|it| reach.could_match(it)) {
+            let obstacle = if own().any(|it| reach.could_match(it, &excerpt.entries[&protein])) {
                 return None;
             } else if excerpt.is_whole && holdings.is_none() {
                 Obstacle::NotLookedUp
-            } else if own().any(|it| reach.has_deposit_of(it)) {
-                Obstacle::OtherForms
-            } else {
+            } else if !own().any(|it| reach.has_deposit_of(it)) {
                 Obstacle::Unheld
+            } else if excerpt.is_whole && !exhausted.contains(&protein) {
+                Obstacle::NotLookedUp
+            } else if own().any(|it| reach.has_form_of(it)) {
+                Obstacle::OtherEnzyme
+            } else {
+                Obstacle::OtherForms
             };
             Some((protein, obstacle))
         };
@@ -69,16 +76,29 @@ impl Identification {
     /// A file's own confident matches are its positive control. Without them, a wrong tolerance or
     /// a label looks just like absence.
     fn obstacle_of(&self, file: &FileCounts) -> Option<Obstacle> {
-        let spectra = file.places.clone().map(|place| self.record(place).0);
-        let (mut with_hits, mut unfit) = (0, 0);
-        for it in spectra.filter(|it| it.assessment.target.is_some()) {
-            let (how, verdict) = (&it.scan.acquisition, it.assessment.verdict);
-            with_hits += 1;
-            unfit += usize::from(identify::is_unfit(how, verdict, &self.settings.options));
+        let spectra =
+            file.places.clone().map(|place| (self.record(place).0, self.q_values()[place]));
+        let (mut with_hits, mut unfit, mut labelled, mut labelled_matches) = (0, 0, 0, 0);
+        for (it, q_values) in spectra {
+            labelled += usize::from(it.scan.has_reporter_ions);
+            labelled_matches += usize::from(it.scan.has_reporter_ions && q_values.confident);
+            if it.assessment.target.is_some() {
+                let (how, verdict) = (&it.scan.acquisition, it.assessment.verdict);
+                with_hits += 1;
+                unfit += usize::from(identify::is_unfit(how, verdict, &self.settings.options));
+            }
         }
-        (2 * unfit > with_hits)
-            .then_some(Obstacle::UnfitSpectra)
-            .or((file.confident_spectra == 0).then_some(Obstacle::NoConfidentMatch))
+        let matches = file.confident_spectra;
+        if 2 * unfit > with_hits {
+            Some(Obstacle::UnfitSpectra)
+        } else if matches == 0 {
+            Some(Obstacle::NoConfidentMatch)
+        } else if 2 * labelled > file.spectra && 2 * labelled_matches < matches {
+            Some(Obstacle::UnmatchedLabel)
+        } else {
+            (matches < CONTROL_MATCHES && CONTROL_MATCHES * matches < file.spectra)
+                .then_some(Obstacle::FewConfidentMatches)
+        }
     }
 
     /// The accession and the description of the protein at this place of the FASTA file.

@@ -30,12 +30,18 @@ impl State {
 pub(super) enum Obstacle {
     /// No lab that the file covered is known to hold a specific peptide.
     Unheld,
-    /// The same, but the labs were not asked.
+    /// The same, but the labs were not asked, or only until one had a form for other files.
     NotLookedUp,
     /// They hold one only with other modifications than the file's peptides have.
     OtherForms,
+    /// Those that they are known to hold are no peptides of the file's enzyme.
+    OtherEnzyme,
     /// Nothing shows that the file's spectra can match at all.
     NoConfidentMatch,
+    /// The few that did may be strays, as from an earlier run.
+    FewConfidentMatches,
+    /// Most of its spectra have a label, and most of its confident ones lack it.
+    UnmatchedLabel,
     /// Most of its spectra cannot, as for want of a charge.
     UnfitSpectra,
 }
@@ -71,6 +77,9 @@ impl Cell {
             (_, Some(Obstacle::NotLookedUp)) => "needs --look-up-proteins",
             (_, Some(Obstacle::OtherForms)) => "other_forms",
             (_, Some(Obstacle::NoConfidentMatch)) => "no_confident_match",
+            (_, Some(Obstacle::OtherEnzyme)) => "other_enzyme",
+            (_, Some(Obstacle::FewConfidentMatches)) => "few_confident_matches",
+            (_, Some(Obstacle::UnmatchedLabel)) => "unmatched_label",
             (_, Some(Obstacle::UnfitSpectra)) => "unfit_spectra",
         }
     }

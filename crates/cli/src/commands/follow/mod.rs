@@ -110,6 +110,9 @@ struct Follower {
     prints_json: bool,
     /// A remembered hit went within the last round. It may have hidden another.
     has_lost_a_hit: bool,
+    /// A gateway has taken the token. Until then the state is not saved, since the gateways may be
+    /// of one mesh and the token of another.
+    is_admitted: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -141,6 +144,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let state_path = arguments.state.clone().unwrap_or_else(|| file.with_added_extension(ending));
     let _lock = State::lock(&state_path)?;
     let mut state = State::load(&state_path)?;
+    // This only shows that it can be written. What follows rests on credentials that may be refused.
+    state.save(&state_path)?;
     if !state.turn_to(&credentials) {
         warn(
             "This file was followed before with other gateways and another token, so this is taken for another mesh. All that it has is printed.",
@@ -161,7 +166,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ),
     };
     state.set_batches(subject.outlines());
-    state.save(&state_path)?;
     let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
     let mut follower = Follower {
         gateways,
@@ -171,6 +175,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         state_path,
         prints_json,
         has_lost_a_hit: false,
+        is_admitted: false,
     };
 
     if matches!(subject, Subject::Spectra(_)) {
@@ -187,7 +192,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         _ = terminate.recv() => {}
     }
     // The next start judges what this round has found.
-    if matches!(subject, Subject::Spectra(_)) && follower.state.judged_with.is_none() {
+    if matches!(subject, Subject::Spectra(_))
+        && follower.is_admitted
+        && follower.state.judged_with.is_none()
+    {
         follower.state.save(&follower.state_path)?;
     }
     if arguments.once {
@@ -248,6 +256,9 @@ impl Follower {
                 Subject::Proteins(sequences) => self.round_of_sequences(sequences).await,
                 Subject::Sightings(batches) => self.round_of_sightings(batches).await,
             };
+            if round.is_ok() {
+                self.note_admission()?;
+            }
             let (notice, is_complete) = match round {
                 Ok(lacked) if lacked.covered.is_empty() && lacked.missing.is_empty() => {
                     ("The mesh has no lab, so nothing was searched.".to_owned(), false)
@@ -277,6 +288,13 @@ impl Follower {
         }
     }
 
+    fn note_admission(&mut self) -> anyhow::Result<()> {
+        match std::mem::replace(&mut self.is_admitted, true) {
+            true => Ok(()),
+            false => self.state.save(&self.state_path),
+        }
+    }
+
     /// Returns what some batch lacked, and the labs that some batch covered.
     async fn round(
         &mut self,
@@ -291,6 +309,7 @@ impl Follower {
                 ..self.request.clone()
             };
             let mut answer = self.search_new_deposits(key, &mut request).await?;
+            self.note_admission()?;
             lacked.missing.extend(answer.coverage.missing.clone());
             lacked.covered.extend(answer.coverage.covered.clone());
             lacked.stale_members |= answer.coverage.stale_members;

@@ -39,9 +39,9 @@ pub fn note_doubts(request: &SearchRequest, checkpoint: &Checkpoint, run: &mut I
     if let Some(first) = labs.first() {
         run.summary.uneven_coverage = true;
         run.note(format!(
-            "Some labs, such as {first}, could not say whether a context was corrected before the run \
-             was resumed. Their earlier matches may be from deposits that --where no longer keeps. To \
-             be sure, pass --restart."
+            "Some labs, such as {first}, could not say whether a context was corrected after the run \
+             began. Their matches may be from deposits that --where no longer keeps. To \
+             be sure, repeat the run with --restart."
         ));
     }
 }
