@@ -42,7 +42,7 @@ class Spectrum:
 
 @dataclass(frozen=True)
 class _Scan(Spectrum):
-    """A spectrum whose source says how it was measured."""
+    """A spectrum whose source says that it is an ion trap's, or a profile."""
 
     how: tuple[bool, bool] = (False, False)
 
@@ -182,7 +182,7 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
         raise ValueError(f"it has {len(mz)} m/z values but {len(intensity)} intensities")
     label = str(name or unnamed).encode(errors="replace")[:MAX_ID_BYTES].decode(errors="ignore")
     fields = float(precursor), mz, intensity, _charge(charge), label
-    return _Scan(*fields, _how_measured(entry)) if _is_from_mzml(entry) else Spectrum(*fields)
+    return _Scan(*fields, how) if _is_from_mzml(entry) and any(how := _how_measured(entry)) else Spectrum(*fields)
 
 
 def _how_measured(entry: Mapping[str, Any]) -> tuple[bool, bool]:
