@@ -11,7 +11,7 @@ Found in 0.5.0 by the tester of the operator's tools.
 
 ## The fix
 
-With `--sync`, `--skip-existing` or `--replace`, the row of a name that has an owner is taken whatever its address. A token that would outlast the row's date is ended.
+With `--replace`, the row of a name that has an owner is taken whatever its address. Without it, the command exits with 3. At first `--sync` and `--skip-existing` took the row too, which was TG1. A token that would outlast the row's date is ended.
 
 **Cost.** Somebody whose date is brought forward logs in once more.
 

@@ -11,7 +11,7 @@ Found in 0.5.0 by the tester of the operator's tools.
 
 ## The fix
 
-The log has a sync with `--revoke-only` and the names that it was meant for, so its repeat revokes no others. A sync that is typed anew is a new order, and still lists whom it would revoke.
+The log has a sync with `--revoke-only` and the names that it was meant for, so its repeat revokes no others. A sync that is typed anew is a new order, and still lists whom it would revoke. That rest is LG6.
 
 **Cost.** The log's line has a word for each leaver.
 

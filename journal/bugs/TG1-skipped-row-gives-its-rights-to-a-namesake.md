@@ -10,8 +10,15 @@ Found by the tester of the fixes of logins.
 - **0.5.0** skips the row, so this is new.
 - **Cause.** `judge` in `crates/admin/src/intake/listing.rs` takes a row with another address as repeated if the name is owned and `taken_names != Refuse`. Its comment says that this is safe, since the name cannot go to the other person. But that person's rights go to the owner.
   `--sync` is `TakenNames::Skip` too, so by the code a leaver whose name a newcomer has is not revoked, and gets the newcomer's groups.
-- **Proposed fix.** With `--skip-existing`, skip such a row and exit with 3. With `--sync`, take a new address only if the owner has logged in with it, or with `--replace`. Until then take only what narrows the rights, such as an earlier date, and exit with 3.
+
+## The fix
+
+A row with another address than the listed one is taken only with `--replace`. Otherwise it is skipped, and the command exits with 3. Taking only what narrows the rights was proposed, but a namesake's earlier date would shut the wrong person out.
+
+**Cost.** After somebody's address changes, a `--sync` exits with 3 until it is given once with `--replace`, and their row counts only from then on.
 
 ## Tests
 
 - [`skipped_row_gives_its_rights_to_a_namesake`](../../checks/probes/logins/skipped_row_gives_its_rights_to_a_namesake.py)
+- `a_namesakes_row_gives_the_owner_nothing` in `crates/admin/src/login/model_tests/mix_ups.rs`
+- `one_person_has_one_name_whatever_is_restored` in `crates/admin/src/login/model_tests/mod.rs`

@@ -10,8 +10,15 @@ Found by the tester of the fixes of logins.
 - **0.5.0** has no unbinding.
 - **Cause.** `unbind_accounts` takes revoked names too. `seat_of` (`crates/admin/src/login/granting.rs`) looks for an account's former ownership only under the name that it now asks for.
   The address that an owner logs in with is written into `owners/` as text, and never reaches `People::addresses`.
-- **Proposed fix.** Note each address with which an owner logs in as one of that name, in the folder and the directory. That cures TG4 too. Refuse a claim's new name to an account that has owned a revoked name, unless that name was unbound by name.
+
+## The fix
+
+The address of each login counts as one of its name. The folder has the latest, and from level 18 on the directory has the hash of each. A claim gives no name to an account that has had another, however that was unbound.
+
+**Cost.** A record for each new address of a login. Each login and command reads the files in `owners/`, which was not timed. Somebody whose name was unbound gets another only from a sheet.
 
 ## Tests
 
 - [`unbinding_frees_a_revoked_account`](../../checks/probes/logins/unbinding_frees_a_revoked_account.py)
+- `no_claim_admits_an_account_or_an_address_that_has_had_a_name` in `crates/admin/src/login/model_tests/mix_ups.rs`
+- `one_person_has_one_name_whatever_is_restored` in `crates/admin/src/login/model_tests/mod.rs`

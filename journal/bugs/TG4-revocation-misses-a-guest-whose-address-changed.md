@@ -9,8 +9,15 @@ Found by the tester of the fixes of logins.
 - **What happens.** The sheet with `cy,cy@new.example` exits with 0, and so does `revoke-researcher cy --email cy@new.example`. The person then logs in with that address, as `cy@old.example`.
 - **0.5.0** has it too. The fix of OP10 covers only a guest whose name is their present address.
 - **Cause.** `People::second_name` and `end_logins` take a guest's name for their address. The latest address is in `owners/`, but nothing reads it.
-- **Proposed fix.** As for TG3, note the addresses of logins. Then look a row's or a revoked name's address up among those.
+
+## The fix
+
+Sheets and revocations look an address up among those of logins too, which are noted since the fix of TG3.
+
+**Cost.** As for TG3.
 
 ## Tests
 
 - [`revocation_misses_a_guest_whose_address_changed`](../../checks/probes/logins/revocation_misses_a_guest_whose_address_changed.py)
+- `a_guests_later_address_gets_no_second_name` in `crates/admin/src/login/model_tests/mix_ups.rs`
+- `one_person_has_one_name_whatever_is_restored` in `crates/admin/src/login/model_tests/mod.rs`

@@ -9,8 +9,14 @@ Found by the tester of the fixes of logins.
 - **What happens.** The command exits with 0, and the person is back in the group that they were taken out of.
 - **0.5.0** keeps them out in the probe's scene, so this is new.
 - **Cause.** `judge` (`crates/admin/src/intake/listing.rs`) calls both rows new, and `join_groups` lifts the removals of every new row. The fix of OP4 needs that only for the removals that a revocation made.
-- **Proposed fix.** Lift only the removals that came with a revocation. Leave any other, with the warning that a repeated row gets.
+
+## The fix
+
+Only a row that lists somebody again after a revocation lifts removals. Any other leaves them, with a warning. What that leaves is LG7.
+
+**Cost.** None.
 
 ## Tests
 
 - [`corrected_address_undoes_a_removal_from_a_group`](../../checks/probes/logins/corrected_address_undoes_a_removal_from_a_group.py)
+- `a_corrected_address_undoes_no_removal` in `crates/admin/src/login/model_tests/mix_ups.rs`

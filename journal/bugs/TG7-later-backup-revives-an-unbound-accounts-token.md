@@ -9,8 +9,14 @@ Found by the tester of the fixes of logins.
 - **What happens.** The stranger searches as `di` again. By the code, that lasts until the token expires, the right account logs in, or the unbinding is repeated, as the steps of a restore ask.
 - **0.5.0** has no unbinding.
 - **Cause.** `unbind_accounts` (`crates/admin/src/unbinding.rs`) ends only a token that the directory has now. A revocation also ends those that the folder has noted. `outlasts_its_date` has the same gap, which was not staged.
-- **Proposed fix.** Also record the name's noted tokens as replaced.
+
+## The fix
+
+An unbinding records as replaced every token of the name that the folder has noted and the directory has forgotten. So does a sheet for each row with a date. What that leaves is LG8.
+
+**Cost.** Two records for each forgotten token.
 
 ## Tests
 
 - [`later_backup_revives_an_unbound_accounts_token`](../../checks/probes/logins/later_backup_revives_an_unbound_accounts_token.py)
+- `an_unbinding_or_an_earlier_date_ends_a_token_that_the_directory_has_forgotten` in `crates/admin/src/login/model_tests/mix_ups.rs`

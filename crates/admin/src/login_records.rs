@@ -15,6 +15,9 @@ use crate::files::{files_in, is_present, read_text};
 
 const OWNERS: &str = "owners";
 
+/// Of every row that 0.5.0 wrote, whether the folder is the latest or comes from a backup.
+pub(crate) const UNDATED_EDITION: u64 = 1;
+
 /// By the researcher's name.
 pub(crate) type LoginList = BTreeMap<String, Entry>;
 
@@ -50,7 +53,7 @@ impl Stored {
         let Stored { address, groups, until, enrolment } = self;
         let enrolment = enrolment.unwrap_or_else(|| Enrolment {
             name: name.to_owned(),
-            edition: 1,
+            edition: UNDATED_EDITION,
             address: Some(AddressHash::of(&address)),
             is_listed: !address.is_empty(),
             until,
@@ -60,7 +63,7 @@ impl Stored {
     }
 }
 
-/// For the administrator to read. The file's name has all that is used.
+/// Only the address is read again. The rest is for the administrator.
 #[derive(Serialize)]
 pub(crate) struct Account<'a> {
     pub issuer: &'a str,
@@ -114,6 +117,18 @@ impl AdminFolder {
         let files = files_in(&self.path.join(OWNERS))?;
         let names = files.iter().filter_map(|it| it.file_name()?.to_str()?.strip_suffix(".toml"));
         Ok(names.filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// The address of each owner's latest login.
+    pub(crate) fn login_addresses(&self) -> anyhow::Result<Addresses> {
+        let mut all = Addresses::new();
+        for owner in self.owners()? {
+            let path = self.record(OWNERS, &owner);
+            let mut account: BTreeMap<String, String> = toml::from_str(&read_text(&path)?)
+                .with_context(|| format!("{} is damaged; empty it", path.display()))?;
+            all.extend(account.remove("address").map(|it| (it.to_ascii_lowercase(), owner.name)));
+        }
+        Ok(all)
     }
 
     /// The directory gives back no `account`, but only its hash.

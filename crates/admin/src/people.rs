@@ -22,7 +22,7 @@ pub(crate) struct People {
     entries: LoginList,
     /// By name. They include those who have lost it.
     owners: BTreeMap<String, BTreeSet<Owner>>,
-    /// The names that have or had each.
+    /// The names that have or had each, by a command or at a login.
     addresses: BTreeMap<AddressHash, BTreeSet<String>>,
 }
 
@@ -97,6 +97,11 @@ impl People {
         self.owners.get(name).into_iter().flatten()
     }
 
+    /// Every name that the account has or had.
+    pub fn all_names_of(&self, account: [u8; 32]) -> impl Iterator<Item = &String> {
+        self.owners.values().flatten().filter(move |it| it.account == account).map(|it| &it.name)
+    }
+
     fn still_owns(&self, owner: &Owner) -> bool {
         self.enrolment(&owner.name).is_none_or(|it| it.unbound_at <= owner.since)
     }
@@ -128,17 +133,49 @@ impl People {
         self.named_by(address).filter(move |name| self.listing(name).is_some_and(has_it))
     }
 
+    /// Each of `names` with every other name that has or had one of its addresses.
+    pub fn sharing_an_address<'a>(
+        &'a self,
+        names: &BTreeSet<&String>,
+    ) -> BTreeSet<(&'a String, &'a String)> {
+        let mut pairs = BTreeSet::new();
+        let mut pair = |all: &'a BTreeSet<String>, other: &'a String| {
+            let meant = all.iter().filter(|it| names.contains(it) && *it != other);
+            pairs.extend(meant.map(|name| (name, other)));
+        };
+        for all in self.addresses.values() {
+            all.iter().for_each(|other| pair(all, other));
+        }
+        // A guest is named by their first address, which 0.5.0 did not note.
+        for guest in self.owners.keys().filter(|it| self.listing(it).is_none()) {
+            self.addresses.get(&AddressHash::of(guest)).into_iter().for_each(|it| pair(it, guest));
+        }
+        pairs
+    }
+
     pub fn with_an_address(&self) -> BTreeSet<&String> {
         self.addresses.values().flatten().collect()
     }
 
     /// The other name under which an account with this address has logged in. A claim gives that.
     pub fn second_name(&self, name: &str, address: &str) -> Option<String> {
-        let other = address.to_ascii_lowercase();
+        let (other, hash) = (address.to_ascii_lowercase(), AddressHash::of(address));
         // A sheet may have given that name to another address.
-        let is_theirs = |it: &Enrolment| it.address == Some(AddressHash::of(address));
-        (other != name && self.is_owned(&other) && self.listing(&other).is_none_or(is_theirs))
-            .then_some(other)
+        let is_theirs = |it: &Enrolment| it.address.as_ref() == Some(&hash);
+        let guest = self.listing(&other).is_none_or(is_theirs).then_some(&other);
+        let unlisted = self.named_by(&hash).filter(|it| self.listing(it).is_none());
+        guest.into_iter().chain(unlisted).find(|it| *it != name && self.is_owned(it)).cloned()
+    }
+
+    /// The other names that a command has given the address to, unless one has given it to `name` too.
+    pub fn other_holders(&self, name: &str, address: &AddressHash) -> Vec<&String> {
+        let holds = |other: &&String| match self.enrolment(other).and_then(|it| it.address.as_ref())
+        {
+            Some(latest) => latest == address,
+            None => !self.logs_in(other),
+        };
+        let is_settled = self.named_by(address).any(|it| it == name);
+        self.named_by(address).filter(|it| !is_settled && holds(it)).collect()
     }
 }
 
@@ -170,6 +207,7 @@ impl AdminFolder {
         let read = directory.cursor().await?;
         let (records, mut people) = (directory.absentees().await?, self.people()?);
         people.join(&records);
+        people.add_addresses(&self.login_addresses()?);
         Ok(Register { folder: self, directory, read, records, given: self.given_tokens()?, people })
     }
 }
@@ -234,6 +272,33 @@ impl Register<'_> {
             self.directory.admit_researchers(self.read, some.to_vec()).await?;
             let admitted = some.iter().map(|it| it.admission.researcher.clone());
             self.folder.note_intake(&Vec::from_iter(admitted))?;
+        }
+        Ok(())
+    }
+
+    /// Ends the tokens that a restored directory has forgotten, since a later backup may have them.
+    /// `given` must have been read before this register, so that it has no token that is newer.
+    pub async fn end_forgotten_tokens(
+        &self,
+        names: &[&String],
+        given: &GivenTokens<'_>,
+    ) -> anyhow::Result<()> {
+        let mut forgotten = Vec::new();
+        for name in names {
+            let last = self.records.last_token(name);
+            let others = given.hashes_of(name)?.into_iter().filter(|it| Some(*it) != last);
+            forgotten.extend(others.filter(|it| !self.records.has_ended(it)));
+        }
+        Ok(self.directory.supersede_tokens(forgotten).await?)
+    }
+
+    /// So that the address gets no second name after a restore of the folder.
+    pub async fn record_address(&self, name: &str, address: &str) -> anyhow::Result<()> {
+        let address = Some(AddressHash::of(address));
+        let is_held = self.records.enrolments().any(|it| it.name == name && it.address == address);
+        if self.keeps_enrolments() && !is_held {
+            let pair = Enrolment { name: name.to_owned(), address, ..Enrolment::default() };
+            self.directory.record_enrolments(&[pair]).await?;
         }
         Ok(())
     }

@@ -130,17 +130,16 @@ impl AdminFolder {
         }
 
         let (people, mut unreached) = (&register.people, Vec::new());
-        for other in people.who_log_in() {
-            let listed = people.listing(other).and_then(|it| it.address.clone());
-            let address = listed.unwrap_or_else(|| AddressHash::of(other));
-            for name in people.named_by(&address).filter(|it| names.contains(it)) {
-                if register.may_log_in(other)? {
-                    unreached.push(format!(
-                        "an address of {name} can log in as {other}, who is not revoked. If that is \
-                         the same person, run `admin revoke-researcher {other}`"
-                    ));
-                }
-            }
+        for (name, other) in people.sharing_an_address(&names) {
+            let way = match register.may_log_in(other)? {
+                true => "can log in",
+                false if register.records.has_live_token(other) => "has a token",
+                false => continue,
+            };
+            unreached.push(format!(
+                "an address of {name} {way} as {other}, who is not revoked. If that is the same \
+                 person, run `admin revoke-researcher {other}`"
+            ));
         }
         // Settings that cannot be read may admit people too.
         if !matches!(self.groups_of_guests(), Ok(None)) {

@@ -4,6 +4,7 @@ use anyhow::{Context, ensure};
 use net::Level;
 
 use crate::AdminFolder;
+use crate::people::Register;
 
 pub struct Unbinding {
     /// Every name, if there is none.
@@ -49,10 +50,12 @@ impl AdminFolder {
         register.save().await?;
 
         // Read again, since the account may have logged in meanwhile.
-        let register = self.register(register.directory).await.context(UNFINISHED)?;
+        let Register { directory, given, .. } = register;
+        let register = self.register(directory).await.context(UNFINISHED)?;
         names.retain(|name| !register.people.is_owned(name));
         let holders = names.iter().filter(|name| register.records.has_live_token(name));
         register.hold_places(&Vec::from_iter(holders)).await.context(UNFINISHED)?;
+        register.end_forgotten_tokens(&Vec::from_iter(&names), &given).await.context(UNFINISHED)?;
         Ok(names)
     }
 }

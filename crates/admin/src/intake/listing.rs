@@ -9,8 +9,9 @@ use anyhow::Context;
 use directory::AddressHash;
 
 use super::rows::{self, Row};
-use super::{Intake, IntakeReport, TakenNames};
+use super::{Intake, IntakeReport, TakenNames, held_address_advice};
 use crate::AdminFolder;
+use crate::login_records::UNDATED_EDITION;
 use crate::people::{Register, moment};
 use crate::row_faults::Faults;
 
@@ -42,6 +43,12 @@ impl AdminFolder {
             let verdict = judge(row, intake.taken_names, &register, &mut faults)?;
             let is_new = matches!(verdict, Verdict::New);
             report.check_for_second_name(row, is_new, &register, &mut faults)?;
+            // This sheet may give a listed holder another address, so those are looked at below.
+            let (people, address) = (&register.people, AddressHash::of(&row.email));
+            let mut holders = people.other_holders(name, &address).into_iter();
+            if is_new && let Some(other) = holders.find(|it| people.listing(it).is_none()) {
+                faults.note(*line, held_address_advice(row, other));
+            }
             match verdict {
                 Verdict::New => report.added.push(name.clone()),
                 Verdict::Repeated => report.repeated.push(name.clone()),
@@ -51,7 +58,9 @@ impl AdminFolder {
                 }
                 Verdict::Faulty => continue,
             }
-            taken.push((row, is_new));
+            let returns =
+                people.listing(name).is_none() && register.records.was_ever_dismissed(name);
+            taken.push((row, returns));
         }
         taken.iter().try_for_each(|(row, _)| enrol(row, intake.expires, &mut register))?;
         for (row, _) in &taken {
@@ -72,9 +81,12 @@ impl AdminFolder {
         register.save().await.context(UNFINISHED)?;
 
         // Read again, since somebody may have logged in by their earlier date meanwhile.
-        let register = self.register(register.directory).await.context(UNFINISHED)?;
+        let Register { directory, given, .. } = register;
+        let register = self.register(directory).await.context(UNFINISHED)?;
         let late = Vec::from_iter(names().filter(|name| outlasts_its_date(name, &register)));
         register.hold_places(&late).await.context(UNFINISHED)?;
+        let dated = Vec::from_iter(names().filter(|name| last_moment(name, &register).is_some()));
+        register.end_forgotten_tokens(&dated, &given).await.context(UNFINISHED)?;
         report.ended = late.into_iter().cloned().collect();
         Ok(report)
     }
@@ -88,11 +100,10 @@ fn judge(
 ) -> anyhow::Result<Verdict> {
     let (Row { name, line, email, .. }, Register { people, records, .. }) = (row, register);
     let (is_known, is_revoked) = (register.is_known(name)?, register.is_revoked(name)?);
-    // With another address, the row may be of another person. But a name that has an owner cannot go
-    // to them, so its date and groups are safe to take.
+    // With another address, the row may be of a namesake, whose date and groups are not the owner's.
     let is_repeated = people.listing(name).is_some_and(|it| {
         it.address == Some(AddressHash::of(email))
-            || taken_names != TakenNames::Refuse && people.is_owned(name)
+            || taken_names == TakenNames::Replace && people.is_owned(name)
     });
     match taken_names {
         _ if email.is_empty() => faults.note(*line, "the column email is empty"),
@@ -129,23 +140,28 @@ fn enrol(row: &Row, expires: Option<u64>, register: &mut Register) -> anyhow::Re
         it.until = if moves_on { held } else { until };
     });
     entry.enrolment.until = until;
+    // The sheet vouches for the row, which must now count for more than any that a backup has.
+    if entry.enrolment.edition == UNDATED_EDITION {
+        entry.enrolment.edition = moment();
+    }
     (entry.address, entry.groups) = (row.email.to_ascii_lowercase(), Some(groups));
     Ok(())
 }
 
-/// A row that is only repeated undoes no removal from a group. Each row says whether it is new.
+/// Each row says whether it lists somebody again after a revocation, which took them out of all
+/// groups. No other row undoes a removal.
 async fn join_groups(
     rows: &[(&Row, bool)],
     register: &Register<'_>,
     report: &mut IntakeReport,
 ) -> anyhow::Result<()> {
     let (mut joining, mut returning) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for (Row { name, groups, .. }, is_new) in rows {
+    for (Row { name, groups, .. }, returns) in rows {
         let held = register.groups_of(name)?.unwrap_or_default();
         for group in groups.iter().filter(|it| !held.contains(*it)) {
             match register.records.was_removed_from(name, group) {
                 false => joining.entry(group).or_default().push(name.clone()),
-                true if *is_new => returning.push((group, name)),
+                true if *returns => returning.push((group, name)),
                 true => report.differing.push(name.clone()),
             }
         }
@@ -165,13 +181,17 @@ async fn join_groups(
     Ok(())
 }
 
-/// A token by hand works until its holder first logs in, or a run finds their date past.
-fn outlasts_its_date(name: &str, Register { people, records, .. }: &Register) -> bool {
-    let Some(until) = people.listing(name).and_then(|it| it.until) else { return false };
-    let now = moment() / 1000;
-    (people.is_owned(name) || until <= now)
-        && records.has_live_token(name)
-        && records.expiry_of(name).is_none_or(|end| end > until.max(now))
+/// Beyond which no token of the name may last. One by hand works until its holder first logs in, or
+/// a run finds their date past.
+fn last_moment(name: &str, Register { people, .. }: &Register) -> Option<u64> {
+    let (until, now) = (people.listing(name)?.until?, moment() / 1000);
+    (people.is_owned(name) || until <= now).then_some(until.max(now))
+}
+
+fn outlasts_its_date(name: &str, register: &Register) -> bool {
+    let Some(last) = last_moment(name, register) else { return false };
+    register.records.has_live_token(name)
+        && register.records.expiry_of(name).is_none_or(|end| end > last)
 }
 
 impl IntakeReport {
@@ -182,7 +202,7 @@ impl IntakeReport {
         if register.may_log_in(name)? || may_be_listed {
             self.unreached.push(format!(
                 "the row of {name} was not taken, since that name is not listed with its address. \
-                 If it is the same person, add --replace"
+                 If it is the same person, add --replace. A namesake needs another name"
             ));
         }
         Ok(())

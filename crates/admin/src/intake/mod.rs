@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use directory::{Absence, Absentees, Admission, DirectoryError, Entrant, NewResearcher};
+use directory::{
+    Absence, Absentees, AddressHash, Admission, DirectoryError, Entrant, NewResearcher,
+};
 
 pub use self::extending::Extension;
 use self::rows::Row;
@@ -78,10 +80,18 @@ impl IntakeReport {
     }
 }
 
+fn held_address_advice(Row { name, email, .. }: &Row, other: &str) -> String {
+    format!(
+        "the address of {name} is that of {other}, so use that name. If {name} is somebody else, \
+         run `admin add-researcher {name} --email {email}`, and then add --replace"
+    )
+}
+
 pub(crate) fn second_name_advice(name: &str, other: &str) -> String {
     format!(
-        "the address of {name} has logged in as {other}. Use that name for them, or end it with \
-         `admin revoke-researcher {other}` and `admin unbind-account {other}`"
+        "the address of {name} is on record for somebody who has logged in as {other}. Use that \
+         name for them, or end it with `admin revoke-researcher {other}` and \
+         `admin unbind-account {other}`"
     )
 }
 
@@ -188,6 +198,14 @@ impl AdminFolder {
             }
             if let Some(register) = &register {
                 report.check_for_second_name(row, !is_known, register, &mut faults)?;
+                let holders = register.people.other_holders(name, &AddressHash::of(&row.email));
+                match holders.first().filter(|_| !is_known && !row.email.is_empty()) {
+                    Some(other) if register.people.listing(other).is_some() => {
+                        faults.note(row.line, format_args!("{other} is listed with that address"));
+                    }
+                    Some(other) => faults.note(row.line, held_address_advice(row, other)),
+                    None => {}
+                }
             }
             let absence = (is_known && held.is_none()).then(|| absentees.reason(name, &earlier));
             let is_repeated = saved.is_some_and(|hash| earlier.contains(&hash));

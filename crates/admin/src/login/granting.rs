@@ -86,6 +86,11 @@ fn seat_of(person: &Person, people: &People) -> Result<Seat, Problem> {
     if let Some(first) = people.named_by(&AddressHash::of(name)).find(|it| *it != name) {
         return Err(refusal(format_args!("your address is that of {first}, who may not log in")));
     }
+    if let Some(first) = people.all_names_of(account).find(|it| *it != name) {
+        return Err(refusal(format_args!(
+            "your account was that of {first}, so a sheet must list you"
+        )));
+    }
     // A guest's name that was taken from its account waits for the next one with that address.
     let waits = people.logs_in(name) && people.listing(name).is_none();
     Ok(Seat { name: name.clone(), is_new: !waits })
@@ -148,6 +153,9 @@ impl AdminFolder {
         let Person { issuer, subject, address, .. } = person;
         self.note_owner(&owner, Some(Account { issuer, subject, address: address.as_deref() }))?;
         directory.record_owner(&owner).await?;
+        if let Some(address) = address {
+            register.record_address(&name, address).await?;
+        }
         let (token, expires) = (Token::generate(), until.min(now + DAY * u64::from(settings.days)));
         let researcher = NewResearcher { name: name.clone(), token_hash: token.hash };
         let admission = Admission { researcher, is_same_person: is_taken, expires: Some(expires) };

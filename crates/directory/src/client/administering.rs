@@ -52,6 +52,12 @@ impl DirectoryClient {
         self.record_revocations(hashes.into_iter().map(Revocation::Token).collect()).await
     }
 
+    /// Ends tokens as a later one would have, so that their holders do not count as revoked.
+    pub async fn supersede_tokens(&self, hashes: Vec<[u8; 32]>) -> Result<(), DirectoryError> {
+        let ends = |hash| [Revocation::Replaced(hash), Revocation::Token(hash)];
+        self.record_revocations(hashes.into_iter().flat_map(ends).collect()).await
+    }
+
     pub async fn record_owner(&self, owner: &Owner) -> Result<(), DirectoryError> {
         self.record_revocations(vec![owner.record()]).await
     }

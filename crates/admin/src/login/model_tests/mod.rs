@@ -2,6 +2,7 @@
 //!
 //! `LOGIN_SEEDS=100..600` runs other seeds.
 
+mod mix_ups;
 mod model;
 mod scenes;
 mod stage;
@@ -171,7 +172,7 @@ impl Run {
         let is_right = said.ok() == expected.as_ref() || said.is_err() && !is_mended;
         self.require(is_right, format_args!("the login should give {expected:?}"));
         if let Ok(granted) = granted {
-            self.model.bind(&granted.name, &subject);
+            self.model.bind(&granted.name, &subject, &address);
             self.require_within_date(&granted.name, Some(granted.expires));
         }
     }

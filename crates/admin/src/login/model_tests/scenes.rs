@@ -36,7 +36,11 @@ async fn a_revocation_names_whom_it_may_have_missed() {
     stage.log_in("2", "bo@x", true).await.unwrap();
     stage.folder.give_address("bo", "bo@x").await.unwrap();
     assert!(revoke("bo").await[0].contains("can log in as bo@x"));
-    stage.list("ada2,ada@x", TakenNames::Refuse).await.unwrap();
+    assert!(stage.list("ada2,ada@x", TakenNames::Replace).await.is_err());
+    stage.folder.add_researcher("ada2", false, None).await.unwrap();
+    stage.folder.give_address("ada2", "ada@x").await.unwrap();
+    assert!(revoke("ada").await[0].contains("has a token as ada2"));
+    stage.list("ada2,ada@x", TakenNames::Replace).await.unwrap();
     assert!(revoke("ada").await[0].contains("can log in as ada2"));
     assert!(revoke("bo@x").await.is_empty() && revoke("bo").await.is_empty());
 }
