@@ -94,6 +94,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | LG4 | [A leaf keeps the bins and the summary of a lab that has left it](LG4-leaf-keeps-a-former-labs-bins.md) |
 | LG5 | [`unbind-account --all` can lock everybody out, and its cure readmits a wrong account](LG5-allowing-all-again-readmits-a-wrong-account.md) |
 | LG6 | [A sync that is repeated as it was typed revokes those whom a later sheet has listed](LG6-retyped-sync-revokes-later-newcomers.md) |
+| LG7 | [Listing somebody again after a revocation undoes an earlier removal from a group](LG7-relisting-undoes-an-earlier-removal.md) |
+| LG8 | [An unbinding misses a token that both the folder and the directory have lost](LG8-unbinding-misses-a-token-that-both-have-lost.md) |
 | LM1 | [A gateway that is cut off from the directory and the administrator obeys a revoked token for as long as the cut lasts](LM1-removal-misses-a-cut-off-gateway.md) |
 | LM2 | [A researcher who may search a lab can read most of its contexts](LM2-researcher-reads-most-contexts.md) |
 | LM3 | [New gateways still get the precursor bins of a withdrawn deposit](LM3-bins-outlast-a-withdrawal.md) |
@@ -124,13 +126,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
-| TG1 | [With `--skip-existing`, a newcomer's row gives its groups and its date to a namesake](TG1-skipped-row-gives-its-rights-to-a-namesake.md) |
-| TG2 | [A sheet gives a second name to the address of a token's holder, even a revoked one](TG2-sheet-gives-a-token-holder-a-second-name.md) |
-| TG3 | [`unbind-account --all` lets a revoked person in again, under a new name](TG3-unbinding-frees-a-revoked-account.md) |
-| TG4 | [A guest whose address has changed gets a second name, and outlasts its revocation](TG4-revocation-misses-a-guest-whose-address-changed.md) |
-| TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
-| TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
-| TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
 | TH1 | [A node that is sent a withdrawn run with other flags keeps only a part of its hashes, and then takes the other scans](TH1-node-learns-a-part-of-a-withdrawn-run.md) |
 | TH2 | [Once a lost deposit is retired and then withdrawn, every upload gets 409, also after an upgrade](TH2-withdrawing-a-retired-loss-stops-all-uploads.md) |
 | TH3 | [A later version of a library revives withdrawn scans whose peaks were picked anew](TH3-later-version-revives-scans-that-were-picked-anew.md) |
@@ -965,6 +960,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TF5 | [`follow` hides a match that another mesh once had, and repeats sightings when the list of gateways changes](TF5-follow-hides-a-match-that-another-mesh-had.md) |
 | TF6 | [Withdrawing a deposit makes `lab watch` publish the copy that it was holding](TF6-watch-forgets-a-withdrawn-runs-name.md) |
 | TF7 | [`lab watch` deposits a run that its curator has declined, once its table is written anew](TF7-declined-run-is-deposited-with-its-next-table.md) |
+| TG1 | [With `--skip-existing`, a newcomer's row gives its groups and its date to a namesake](TG1-skipped-row-gives-its-rights-to-a-namesake.md) |
+| TG2 | [A sheet gives a second name to the address of a token's holder, even a revoked one](TG2-sheet-gives-a-token-holder-a-second-name.md) |
+| TG3 | [`unbind-account --all` lets a revoked person in again, under a new name](TG3-unbinding-frees-a-revoked-account.md) |
+| TG4 | [A guest whose address has changed gets a second name, and outlasts its revocation](TG4-revocation-misses-a-guest-whose-address-changed.md) |
+| TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
+| TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
+| TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
 | TO1 | [A node of three vouches with a replaced machine, so `complete` answers show a removed disease](TO1-replaced-machine-vouches-through-a-peer.md) |
 | TO2 | [A node that is moved from an early backup goes on alone, and a lab of two loses a deposit with one disk](TO2-early-backup-makes-a-lone-node.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
