@@ -14,7 +14,7 @@ const USUAL: [(&str, &str); 4] = [("DE", ""), ("FLWY", ""), ("", "D"), ("", "KR"
 /// A piece must have both its ends from one of them.
 pub(crate) struct Enzymes(Vec<Sites>);
 
-/// Where a sample is shown to be cut. Unlike [`Enzymes`], which say what it may have, it grants
+/// Where a sample is shown to be cut. Unlike `Enzymes`, which say what it may have, it grants
 /// nothing that the peptides speak against.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cleavage(Sites);
