@@ -135,6 +135,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
 | TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
 | TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
+| TL1 | [A far researcher gets an answer that covers no lab](TL1-far-researcher-gets-no-labs.md) |
+| TL2 | [An answer gets 200 and is then cut, when the gateway's memory is full](TL2-answer-is-cut-for-memory.md) |
+| TL3 | [A default answer reaches a far researcher late, and the gateway could tell](TL3-slow-start-makes-an-answer-late.md) |
+| TL4 | [The page's bundles are refused, although their gzip fits the socket](TL4-bundle-is-refused-although-it-fits.md) |
+| TL5 | [An empty line after a body gets the connection's next search refused](TL5-empty-line-ages-the-next-request.md) |
+| TL6 | [Three gzipped uploads hold every parser, and another curator waits](TL6-gzipped-uploads-hold-every-parser.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |

@@ -1,0 +1,23 @@
+# TL2: An answer gets 200 and is then cut, when the gateway's memory is full
+
+It is open. The tester of the fixes at the system's limits found it.
+
+## How it shows
+
+- **Promise.** `promises.md`: "No answer is cut short." `limits.md`: "An answer that has been begun is always finished". The changelog: "No answer is cut any more".
+- **It takes** no fault, but 384 MiB of answers that their clients have not taken yet. That is about 125 full batches with `k` = 100, from four or more researchers on slow lines.
+- **What happens.** Five researchers sent 36 such batches each, with a deadline of 60 s, and read them within 4 s. In both runs, 23 got `200 OK` and then a reset in the body. With 20 each, all were whole.
+- **0.5.0** has it too, with 24 cut. It did not promise otherwise.
+
+## Cause
+
+`Caller::respond` (`crates/node/src/gateway/caller.rs`) redirects the answer's claim to its connection. `take_back_from_one_above` (`fair_share.rs`) takes a researcher's *oldest* claim, which is the likeliest to be an answer under way, and that resets the connection.
+By the code, a full port does the same to a connection that is writing (`until_evicted` in `crates/net/src/http/mod.rs`). That was not staged.
+
+## Proposed fix
+
+Take back only claims whose answer has not been begun, or whose deadline has passed, and otherwise refuse the newcomer. Readers who never read can then hold memory for a minute at most. If that is too long, the documents must name this exception.
+
+## Tests
+
+[`answer_is_cut_when_its_memory_is_taken_back`](../../checks/probes/deadlines/answer_is_cut_when_its_memory_is_taken_back.py) is expected to fail.
