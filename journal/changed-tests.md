@@ -936,11 +936,13 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | The simulation's `answers.rs` (four scenes), `set_aside.rs` (one), `two_histories.rs` (`expect_dispute` and three scenes) and `lost_replacements.rs` (one) | A file that has lost its number is set aside, and the scene asks for its adoption (W572, section 11 of the contract) | The same files must be searched in the end. One scene no longer fixes the adopted file's number, and two require the files to stay aside. No second reader yet |
 | The simulation's operator | After a settlement it adopts the receipts' files that are set aside, as `lab settle` now says | The check that a settlement drops no receipt is the same. No second reader yet |
 | `displaced_file_revives_a_run`, `superseding_drops_a_deposit_with_a_receipt`, `two_histories_dispute_a_number`, `displaced_library_is_searched_beside_its_copy` | They ask for the adoption that the node made by itself | The first now forbids every unasked adoption. The others keep their last assertions. No second reader yet |
-| `a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late` | Replaced by `a_response_that_has_been_begun_is_finished`, since no answer is cut now (D5). The test of one write now blocks the server while it reads, and that of `caller.rs` checks only the start | The opposite rule. What it leaves is GA1. No second reader yet |
-| The tests of `gateway/deadline.rs` | An answer beyond its socket is now refused with any deadline, so one assertion is reversed, and one test times the longest answer that is allowed. The test of 930 and 975 ms has no round trip now, and a new one has the figures with one. The test of round trips counts from the last start of a short answer, since there is no last write | As strict, for the new rules. No second reader yet |
-| The probes of slow links, and `slow_lab_makes_every_deadline_too_short` | Their controls needed an answer of over 1 MiB from a small socket. The first now has 60 spectra, and a refused batch must be answered whole at the size of `fits`. The other has `k` = 35 in place of 50 | The same verdicts, on answers that are still allowed. No second reader yet |
-| `starved_gateway_misdates_requests` | Its scene counts as staged if answers come within 300 ms of the deadline, and no longer 150, since the margin now follows the lag | The same verdict. The wider margin could hide a misdated request, so a unit test checks the date. No second reader yet |
-| `a_gateway_counts_waits_partial_answers_and_refusals_and_names_nobody` | Three waits may add up to a second more than the test's own clock shows. A request now counts from the start of even a short pause, and on busy cores the test failed by that | **Weaker** by that second. No second reader yet |
+| `a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late` | Replaced by `a_response_that_has_been_begun_is_finished`, since no answer is cut now (D5). The test of one write now blocks the server while it reads, and that of `caller.rs` checks only the start | The opposite rule. What it leaves is GA1. The tester of these fixes found the tests of `net` as strict or soundly eased |
+| The tests of `gateway/deadline.rs` | An answer beyond its socket is now refused with any deadline, so one assertion is reversed, and one test times the longest answer that is allowed. The test of 930 and 975 ms has no round trip now, and a new one has the figures with one. The test of round trips counts from the last start of a short answer, since there is no last write | As strict, for the new rules. The tester of these fixes agrees, also for the test in `caller.rs`, `answer_is_cut_on_a_new_connection` and the testbed's tests |
+| The probes of slow links, and `slow_lab_makes_every_deadline_too_short` | Their controls needed an answer of over 1 MiB from a small socket. The first now has 60 spectra, and a refused batch must be answered whole at the size of `fits`. The other has `k` = 35 in place of 50 | The same verdicts, on answers that are still allowed. The tester of these fixes found `slow_lab…` soundly eased. **The probes of slow links hid a fault:** their full batch is always refused now, and lateness was unchecked. Each now also reads an answer that is begun, and the lateness is [GA3](bugs/GA3-slow-reader-gets-the-rest-late.md) |
+| `starved_gateway_misdates_requests` | Its scene counts as staged if answers come within 300 ms of the deadline, and no longer 150, since the margin now follows the lag | The same verdict. The wider margin could hide a misdated request, so a unit test checks the date. The tester of these fixes found it **weaker:** it can hardly show misdating any more, which is [GA7](bugs/GA7-probe-hardly-shows-misdating.md) |
+| `a_gateway_counts_waits_partial_answers_and_refusals_and_names_nobody` | Three waits may add up to a second more than the test's own clock shows. A request now counts from the start of even a short pause, and on busy cores the test failed by that | **Weaker** by that second. The tester of these fixes found that sound but generous |
+| The promise check's rule for late answers (TIM-1) | A late 200 fails the short check too, unless its connection ended or a core stood still (JN52) | The tester of these fixes found **both excuses too wide,** which is [GA6](bugs/GA6-promise-check-excuses-late-answers.md) |
+| `an_answer_is_not_begun_after_its_deadline_less_its_way` | Its caller is made by a helper, which the test of TL4 shares | The same values and assertion. No second reader yet |
 | `a_name_follows_the_account_and_never_the_address`, `only_the_list_or_the_claim_admits` (AS2) | An owner with another name's listed address is now refused, which a new test demands | The old one required the bug. No second reader yet |
 | `test_a_revoked_person_cannot_log_in_again_even_after_a_restore` (LG1) | A token by hand no longer lets the account log in. It must be refused, and get in once it is listed | Stricter. No second reader yet |
 | The probes of OP5, OP12 and OP14 | Their setup revokes the harness's researcher with `--email`, since that now exits with 3 otherwise (JN25). That of OP14 repeats the commands from `admin log`, as its promise says, and not as typed | The same assertions. No second reader yet |

@@ -21,7 +21,8 @@ After `SIGCONT` the runtime's poll returns with no events, and timers run first.
 It has two parts: one for making the answer, and one for the write and both ways. Each keeps its old length until a lag or a round trip needs more, so a gateway with pauses of up to 17 ms
 cuts off at 930 ms as before, for a researcher up to 7 ms away. The lag is the third longest pause of the last 3 s. The longest would halve the labs' time for seconds after one stop.
 
-The round trip is that of the connection's handshake. The kernel's smoothed one may count delayed acknowledgements, so we did not use it. Slow start moves only the cut-off, and refuses nothing.
+The round trip is that of the connection's handshake. The kernel's smoothed one may count delayed acknowledgements, so we did not use it. At first slow start moved only the cut-off, and refused nothing.
+That was wrong both ways: it left labs no time ([TL1](bugs/TL1-far-researcher-gets-no-labs.md)), and let answers come late ([TL3](bugs/TL3-slow-start-makes-an-answer-late.md)).
 
 With pauses of 80 ms in every 100 and deadlines of about 400 ms, 0.5.0 answered 38 of 120 batches, 8 of them late. Now 58 of 60 are answered, and none is late.
 

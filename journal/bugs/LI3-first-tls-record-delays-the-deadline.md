@@ -22,4 +22,4 @@ and, for the other direction, `neither_a_handshake_nor_the_rest_of_an_unread_bod
 
 ## Cost
 
-A client that sends stray bytes on an idle connection, such as a change of keys, has its next request dated by those. It may get one 503.
+A client that sends stray bytes on an idle connection, such as a change of keys, had its next request dated by those, until [TL5](TL5-empty-line-ages-the-next-request.md) was fixed.

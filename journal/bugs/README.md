@@ -36,6 +36,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | FI11 | [A run of negative ions is saved as positive](FI11-negative-ions-are-saved-as-positive.md) |
 | GA1 | [An answer beyond a small socket comes late if its gateway is paused](GA1-rest-of-an-answer-waits-for-a-paused-gateway.md) |
 | GA2 | [The first refusals of a sudden flood over TLS are late](GA2-sudden-flood-over-tls-is-refused-late.md) |
+| GA3 | [An answer beyond a small socket is written late to a slow reader](GA3-slow-reader-gets-the-rest-late.md) |
+| GA4 | [Slow start is not always counted against a deadline](GA4-slow-start-is-not-always-counted.md) |
+| GA5 | [An answer is cut if its port is full, or if it stays unread for a minute](GA5-answer-can-still-be-cut.md) |
+| GA6 | [The promise check excuses late answers too widely](GA6-promise-check-excuses-late-answers.md) |
+| GA7 | [The probe of a starved gateway can hardly show a misdated request](GA7-probe-hardly-shows-misdating.md) |
 | HA1 | [A few withdrawn scans come back among many others if their heights are rounded to two or three digits](HA1-few-scans-with-rough-heights-come-back.md) |
 | HA2 | [A later version of a library revives the scans that a replacement took out of it](HA2-later-version-revives-what-a-replacement-took-out.md) |
 | HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
@@ -135,11 +140,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
 | TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
 | TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
-| TL1 | [A far researcher gets an answer that covers no lab](TL1-far-researcher-gets-no-labs.md) |
-| TL2 | [An answer gets 200 and is then cut, when the gateway's memory is full](TL2-answer-is-cut-for-memory.md) |
-| TL3 | [A default answer reaches a far researcher late, and the gateway could tell](TL3-slow-start-makes-an-answer-late.md) |
-| TL4 | [The page's bundles are refused, although their gzip fits the socket](TL4-bundle-is-refused-although-it-fits.md) |
-| TL5 | [An empty line after a body gets the connection's next search refused](TL5-empty-line-ages-the-next-request.md) |
 | TL6 | [Three gzipped uploads hold every parser, and another curator waits](TL6-gzipped-uploads-hold-every-parser.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
@@ -973,6 +973,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
 | TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
 | TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
+| TL1 | [A far researcher gets an answer that covers no lab](TL1-far-researcher-gets-no-labs.md) |
+| TL2 | [An answer gets 200 and is then cut, when the gateway's memory is full](TL2-answer-is-cut-for-memory.md) |
+| TL3 | [A default answer reaches a far researcher late, and the gateway could tell](TL3-slow-start-makes-an-answer-late.md) |
+| TL4 | [The page's bundles are refused, although their gzip fits the socket](TL4-bundle-is-refused-although-it-fits.md) |
+| TL5 | [An empty line after a body gets the connection's next search refused](TL5-empty-line-ages-the-next-request.md) |
 | TO1 | [A node of three vouches with a replaced machine, so `complete` answers show a removed disease](TO1-replaced-machine-vouches-through-a-peer.md) |
 | TO2 | [A node that is moved from an early backup goes on alone, and a lab of two loses a deposit with one disk](TO2-early-backup-makes-a-lone-node.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |

@@ -1,6 +1,6 @@
 # TL1: A far researcher gets an answer that covers no lab
 
-It is open. The tester of the fixes at the system's limits found it.
+The tester of the fixes at the system's limits found it.
 
 ## How it shows
 
@@ -14,10 +14,15 @@ It is open. The tester of the fixes at the system's limits found it.
 `Deadline::cut_off` (`crates/node/src/gateway/deadline.rs`) adds the slow start of the longest answer that the batch could have, up to half of the deadline, counted from the request's first byte.
 The request's own slow start takes 600 ms, so the cut-off has passed before the body is whole, and no lab gets any time. `ask_labs` checks only `last_start(0)`.
 
-## Proposed fix
+## Fix
 
-Cap the margin at half of what is left once the body has come. If the answer then turns out too long for the time, refuse it with `fits` (see TL3). An answer whose labs got no time should be a 503.
+However wide the margin is, labs get half of the time that is left when they are asked, as long as that leaves the usual time for making the answer (`Deadline::cut_off_from`).
+A batch whose labs would get no time is refused with 503. The same rule covers the margins for a lag and for a long answer.
 
 ## Tests
 
-[`far_researcher_gets_an_answer_without_labs`](../../checks/probes/deadlines/far_researcher_gets_an_answer_without_labs.py) is expected to fail.
+The probe [`far_researcher_gets_an_answer_without_labs`](../../checks/probes/deadlines/far_researcher_gets_an_answer_without_labs.py), and `the_labs_of_a_body_that_came_slowly_get_half_of_what_is_left_or_it_is_refused` in `crates/node/src/gateway/deadline.rs`.
+
+## Cost
+
+A batch whose body came slowly, and whose answer then is long, is refused with `fits`, where it got an empty answer.

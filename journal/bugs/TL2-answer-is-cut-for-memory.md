@@ -1,6 +1,6 @@
 # TL2: An answer gets 200 and is then cut, when the gateway's memory is full
 
-It is open. The tester of the fixes at the system's limits found it.
+The tester of the fixes at the system's limits found it.
 
 ## How it shows
 
@@ -14,10 +14,16 @@ It is open. The tester of the fixes at the system's limits found it.
 `Caller::respond` (`crates/node/src/gateway/caller.rs`) redirects the answer's claim to its connection. `take_back_from_one_above` (`fair_share.rs`) takes a researcher's *oldest* claim, which is the likeliest to be an answer under way, and that resets the connection.
 By the code, a full port does the same to a connection that is writing (`until_evicted` in `crates/net/src/http/mod.rs`). That was not staged.
 
-## Proposed fix
+## Fix
 
-Take back only claims whose answer has not been begun, or whose deadline has passed, and otherwise refuse the newcomer. Readers who never read can then hold memory for a minute at most. If that is too long, the documents must name this exception.
+An answer's claim is pinned for a minute, which is the longest deadline, and nobody takes a pinned claim back (`Claim::pin`).
+That alone would let three researchers who never read shut everybody out. So a researcher may pin no more than stays unpinned, and an answer beyond that is refused with 503 before it is begun.
+Four who pin all that they may, one after another, leave 32 MiB (`those_who_pin_all_that_they_may_leave_room_for_a_newcomer`). The fix leaves [GA5](GA5-answer-can-still-be-cut.md).
 
 ## Tests
 
-[`answer_is_cut_when_its_memory_is_taken_back`](../../checks/probes/deadlines/answer_is_cut_when_its_memory_is_taken_back.py) is expected to fail.
+The probe [`answer_is_cut_when_its_memory_is_taken_back`](../../checks/probes/deadlines/answer_is_cut_when_its_memory_is_taken_back.py), and `a_pinned_claim_is_not_taken_back_until_its_time_is_over` in `crates/node/src/gateway/fair_share.rs`.
+
+## Cost
+
+With many unread answers, refusals begin sooner: five equal researchers may pin 64 MiB each, where they held 77. Each further researcher who pins all that they may halves what is left, for a minute.

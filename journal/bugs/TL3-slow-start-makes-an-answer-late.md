@@ -1,6 +1,6 @@
 # TL3: A default answer reaches a far researcher late, and the gateway could tell
 
-It is open. The tester of the fixes at the system's limits found it.
+The tester of the fixes at the system's limits found it.
 
 ## How it shows
 
@@ -15,11 +15,15 @@ It is open. The tester of the fixes at the system's limits found it.
 `time_in_slow_start` moves only the cut-off, and `last_start` and `check_answer` leave it out (`crates/node/src/gateway/deadline.rs`). When the labs are quick, the cut-off changes nothing.
 Also, `Outlet::window` never shrinks, although CUBIC starts slowly again after an idle time. With CUBIC, 80 ms and a stalled lab, one of two batches on a kept connection took 1.05 s, while both on new connections were in time.
 
-## Proposed fix
+## Fix
 
-Count the slow start of the answer's real length in `check_answer`, and refuse with `fits`, as section 11 allows. Take the window from `TCP_INFO`, and as the first flight after an idle time.
-If such answers are to be sent all the same, `promises.md` must name a far link beside a slow one.
+`check_answer` counts the slow start of the answer's real length, and the answer expires that much sooner. Its refusal has `fits`, for two fifths of the batch, which saves a round trip each way.
+The window is still an estimate, which leaves [GA4](GA4-slow-start-is-not-always-counted.md).
 
 ## Tests
 
-[`slow_start_makes_a_default_answer_late`](../../checks/probes/deadlines/slow_start_makes_a_default_answer_late.py) is expected to fail.
+The probe [`slow_start_makes_a_default_answer_late`](../../checks/probes/deadlines/slow_start_makes_a_default_answer_late.py), and `an_answer_that_slow_start_would_make_late_is_refused_with_a_size_that_is_in_time` in `crates/node/src/gateway/deadline.rs`.
+
+## Cost
+
+The probe's batch is refused and has spent its budget, where it came 30 ms late. A gateway whose first window is larger than ten packets may refuse an answer that would have been in time.

@@ -1,6 +1,6 @@
 # TL4: The page's bundles are refused, although their gzip fits the socket
 
-It is open. The tester of the fixes at the system's limits found it.
+The tester of the fixes at the system's limits found it.
 
 ## How it shows
 
@@ -13,10 +13,15 @@ It is open. The tester of the fixes at the system's limits found it.
 
 `head_of_each` (`crates/node/src/gateway/bundle_endpoint.rs`) removes `Accept-Encoding` and divides the room by four. So `check_answer` holds each search's plain JSON against a quarter of the room, and now refuses whatever the deadline.
 
-## Proposed fix
+## Fix
 
-Judge a bundle's searches as gzip if the bundle accepts that, and check the packed reply once against the whole room.
+A bundle's searches keep `Accept-Encoding`, so each is judged as gzip against its part of the room, and stays plain until the bundle is packed (`PackedLater`).
+An answer of up to 1 MiB counts as a quarter of its length, and a longer one is packed to measure it. One check of the whole was not built, since a refusal must belong to one search.
 
 ## Tests
 
-[`bundle_is_refused_although_its_gzip_fits`](../../checks/probes/deadlines/bundle_is_refused_although_its_gzip_fits.py) is expected to fail.
+The probe [`bundle_is_refused_although_its_gzip_fits`](../../checks/probes/deadlines/bundle_is_refused_although_its_gzip_fits.py), and `a_bundled_answer_stays_plain_and_is_judged_as_it_will_be_sent` in `crates/node/src/gateway/caller.rs`.
+
+## Cost
+
+A bundled answer of over 1 MiB is packed twice.

@@ -1,6 +1,6 @@
 # TL5: An empty line after a body gets the connection's next search refused
 
-It is open. The tester of the fixes at the system's limits found it.
+The tester of the fixes at the system's limits found it.
 
 ## How it shows
 
@@ -14,10 +14,14 @@ It is open. The tester of the fixes at the system's limits found it.
 `Progress::note_burst` (`crates/net/src/http/progress.rs`) takes any bytes outside a body for a request's first, and nothing clears `first` if they begin none. The connection also stops counting as idle.
 By the code, a TLS 1.3 KeyUpdate on an idle connection does the same. That was not staged.
 
-## Proposed fix
+## Fix
 
-Clear `first` if a burst gave only CR and LF, or only whole TLS records without data.
+The connection is also watched above TLS (`Plaintext` in `progress.rs`). If bursts have brought only CR and LF, or only whole TLS records without data, their date is forgotten and the connection is idle again.
 
 ## Tests
 
-[`empty_line_ages_the_next_request`](../../checks/probes/deadlines/empty_line_ages_the_next_request.py) is expected to fail.
+The probe [`empty_line_ages_the_next_request`](../../checks/probes/deadlines/empty_line_ages_the_next_request.py), and `neither_an_empty_line_nor_a_change_of_keys_makes_a_later_request_older` in `crates/net/src/http/tests.rs`.
+
+## Cost
+
+Each read takes two more locks, for which nobody competes. That was not measured.

@@ -61,7 +61,7 @@ pub(crate) struct TimestampedStream {
     wake: FirstWake,
     /// If bytes came while the connection waited to be accepted: when that wait began.
     queued: Option<Instant>,
-    /// During a TLS handshake.
+    /// Over TLS.
     records: Option<RecordFraming>,
     lapses: Option<Arc<Mutex<Lapses>>>,
     /// When the last burst was answered, or `None` until it has been.
@@ -107,12 +107,15 @@ impl TimestampedStream {
     }
 
     pub fn end_handshake(&mut self, tls: &rustls::ServerConnection) -> Handshake {
-        let is_inside_record = self.records.take().is_some_and(|it| it.is_inside_record());
-        self.progress.lock().end_handshake(is_inside_record || !tls.wants_read());
+        self.progress.lock().end_handshake(self.is_inside_record() || !tls.wants_read());
         // Since version 1.3 the client speaks last, and asks without waiting for another word.
         let is_client_waiting = tls.protocol_version() == Some(rustls::ProtocolVersion::TLSv1_2);
         let last = if is_client_waiting { self.latest_delay } else { Duration::ZERO };
         Handshake { delay: self.earlier_delays + last, ended: Instant::now() }
+    }
+
+    fn is_inside_record(&self) -> bool {
+        self.records.as_ref().is_some_and(RecordFraming::is_inside_record)
     }
 
     pub fn next_expiry(&self) -> NextExpiry {
@@ -215,6 +218,7 @@ impl AsyncRead for TimestampedStream {
         if let Some(records) = &mut self.records {
             records.note(&buffer.filled()[before..]);
         }
+        self.progress.lock().note_read(self.is_inside_record());
         self.is_between_bursts = buffer.remaining() > 0;
         Poll::Ready(read)
     }

@@ -57,7 +57,7 @@ pub use self::lapses::SHORTEST_LAPSE;
 pub use self::outlet::Outlet;
 use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
-use self::progress::{Progress, SharedProgress};
+use self::progress::{Plaintext, Progress, SharedProgress};
 use self::shutdown::{BACKLOG_IS_EMPTY, Shutdown, TIME_TO_ACCEPT, TIME_TO_READ};
 use self::status::IsLocal;
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
@@ -361,7 +361,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         shutdown,
         buffer_bytes,
     } = served;
-    let stopping = shutdown.begun.clone();
+    let (stream, stopping) = (Plaintext(stream, progress.clone()), shutdown.begun.clone());
     let (previous_burst, outlet) = (Mutex::new(None), Arc::new(Mutex::new(outlet)));
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         if let Some(client) = identify(request.headers()) {

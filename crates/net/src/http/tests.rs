@@ -343,6 +343,35 @@ async fn neither_a_handshake_nor_the_rest_of_an_unread_body_makes_a_later_reques
 }
 
 #[tokio::test]
+async fn neither_an_empty_line_nor_a_change_of_keys_makes_a_later_request_older() {
+    const IDLE: Duration = Duration::from_secs(4);
+    let age_after = async |version, is_change_of_keys| {
+        let server = Server::start(version).await;
+        let idling = tokio::task::spawn_blocking(move || {
+            let mut link: Box<dyn Link> = if is_change_of_keys {
+                let mut link = server.shake_hands();
+                sleep(PAUSE);
+                link.conn.refresh_traffic_keys().unwrap();
+                Box::new(link)
+            } else {
+                let mut link = server.dial();
+                link.write_all(b"GET /fresh/3 HTTP/1.1\r\n\r\n").unwrap();
+                assert!(link.read(&mut [0; 1000]).unwrap() > 0);
+                link.write_all(b"\r\n").unwrap();
+                link
+            };
+            link.flush().unwrap();
+            sleep(IDLE);
+            link
+        });
+        age_of(idling.await.unwrap(), ASK_AGE).await
+    };
+    let cases = VERSIONS.into_iter().map(|it| age_after(it, false));
+    let ages = futures::future::join_all(cases.chain([age_after(Some(&TLS13), true)])).await;
+    assert!(ages.iter().all(|age| *age < IDLE * 9 / 10), "{ages:?}");
+}
+
+#[tokio::test]
 async fn a_full_port_closes_the_oldest_idle_connection_and_refuses_a_request_only_if_none_is_idle()
 {
     let server = Server::start_holding(None, tls::provider(), 8).await;

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use super::deadline::{BatchSize, Deadline, too_long};
 use super::fair_share::Claim;
+use super::gzip;
 use super::resource_shares::out_of_memory;
 
 /// Of JSON. With its copies and the labs' replies, that fits into one researcher's share.
@@ -34,6 +35,15 @@ pub(super) struct AnswerLimit {
 }
 
 impl AnswerLimit {
+    /// What this JSON takes on the wire, if it is packed later along with others.
+    pub fn share_of_bundle(self, json: &[u8]) -> usize {
+        match json.len() {
+            length if !self.is_gzip => length,
+            length if length <= UNCHECKED_BYTES => length / GZIP_RATIO,
+            _ => gzip::pack(json).len(),
+        }
+    }
+
     /// Refuses a batch whose answer would have about so many bytes of JSON, if it could surely not be
     /// held or be written in time.
     fn check(self, bytes: usize) -> Result<(), Problem> {

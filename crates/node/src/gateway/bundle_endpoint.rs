@@ -12,6 +12,7 @@ use axum::http::{HeaderValue, header, request};
 use axum::response::Response;
 use net::http::{Expiry, Outlet};
 
+use super::gzip::PackedLater;
 use super::{Gateway, caller, search_endpoint};
 
 const MAX_SEARCHES: usize = 4;
@@ -52,7 +53,7 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
 
 /// So many answers share the socket, and are packed together.
 fn head_of_each(mut head: request::Parts, count: usize) -> request::Parts {
-    head.headers.remove(header::ACCEPT_ENCODING);
+    head.extensions.insert(PackedLater);
     head.headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     head.extensions.get_mut::<Outlet>().expect("the server measures every connection").room /=
         count;

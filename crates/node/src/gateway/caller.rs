@@ -18,11 +18,13 @@ use super::answer_room::{AnswerLimit, AnswerRoom, ReplyRoom};
 use super::batch_counts::AnswerFacts;
 use super::deadline::{BatchSize, Deadline, in_time, refuse_without_timer, too_late};
 use super::fair_share::Claim;
-use super::gzip::{self, Gzip};
+use super::gzip::{self, Gzip, PackedLater};
 use super::resource_shares::{self, out_of_memory};
 use super::{Gateway, freshness, request_body};
 
 const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
+/// An answer is not cut for its memory within this time, which no deadline exceeds.
+const TIME_TO_READ: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
 static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
 
 /// Who sent a request, and what it holds.
@@ -31,6 +33,7 @@ pub(super) struct Caller {
     pub arrival: Instant,
     outlet: Outlet,
     gzip: Gzip,
+    is_packed_later: bool,
     /// As a header says.
     deadline_ms: Option<i64>,
     /// Only a batch has a deadline.
@@ -70,6 +73,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         arrival,
         outlet,
         gzip: Gzip::of(&head.headers)?,
+        is_packed_later: head.extensions.remove::<PackedLater>().is_some(),
         deadline_ms: head
             .headers
             .get(api::DEADLINE_MS)
@@ -189,7 +193,11 @@ impl Caller {
     /// A response that is written before the deadline, or else replaced by a refusal.
     pub fn reply_by(self, deadline: Deadline, json: Vec<u8>) -> Result<Response, Problem> {
         let (body, is_gzip) = self.encode(json);
-        let last_start = deadline.check_answer(self.size, body.len())?;
+        let bytes = match self.is_packed_later {
+            true => self.answer_limit(deadline).share_of_bundle(&body),
+            false => body.len(),
+        };
+        let last_start = deadline.check_answer(self.size, bytes)?;
         refuse_without_timer()?;
         let mut response = self.respond(body, is_gzip)?;
         let (refusal, witnesses) = (&*TOO_LATE_RESPONSE, Vec::new());
@@ -205,14 +213,15 @@ impl Caller {
 
     /// The answer as it is sent, and whether that is in gzip.
     fn encode(&self, json: Vec<u8>) -> (Vec<u8>, bool) {
-        let is_gzip = self.gzip.is_accepted && json.len() > gzip::SMALL_ANSWER_BYTES;
+        let is_gzip =
+            self.gzip.is_accepted && !self.is_packed_later && json.len() > gzip::SMALL_ANSWER_BYTES;
         (if is_gzip { gzip::pack(&json) } else { json }, is_gzip)
     }
 
     fn respond(mut self, body: Vec<u8>, is_gzip: bool) -> Result<Response, Problem> {
         self.memory.resize(body.capacity()).map_err(out_of_memory)?;
         // Once an answer has been begun, only closing its connection frees it.
-        self.memory.redirect(&self.disconnect).map_err(out_of_memory)?;
+        self.memory.pin(Instant::now() + TIME_TO_READ, &self.disconnect).map_err(out_of_memory)?;
         let guard = Extension(MemoryGuard(Arc::new(self.memory)));
         let coding = is_gzip.then_some([(header::CONTENT_ENCODING, "gzip")]);
         let cut_off = self.is_cut_off.then_some([(api::CUT_OFF, "true")]);
@@ -283,16 +292,14 @@ mod tests {
         }
     }
 
-    #[test]
-    fn an_answer_is_not_begun_after_its_deadline_less_its_way() {
+    fn caller(outlet: Outlet) -> Caller {
         let (researcher, taken_back) = (Arc::from("ada"), CancellationToken::new());
-        let (arrival, length) = (Instant::now(), Duration::from_secs(3600));
-        let round_trip = Duration::from_secs(2);
-        let caller = Caller {
+        Caller {
             memory: FairShare::new(1 << 24, 1 << 24).claim(&researcher, &taken_back),
             researcher,
-            arrival,
-            outlet: Outlet { room: 300_000, round_trip, ..Outlet::default() },
+            arrival: Instant::now(),
+            outlet,
+            is_packed_later: false,
             deadline_ms: None,
             is_batch: true,
             replies: None,
@@ -303,7 +310,27 @@ mod tests {
             is_cut_off: false,
             taken_back,
             disconnect: CancellationToken::new(),
+        }
+    }
+
+    #[test]
+    fn a_bundled_answer_stays_plain_and_is_judged_as_it_will_be_sent() {
+        let reply = |is_accepted| {
+            let mut caller = caller(Outlet { room: 300_000, ..Outlet::default() });
+            (caller.gzip.is_accepted, caller.is_packed_later) = (is_accepted, true);
+            caller.size.items = 200;
+            let deadline = caller.deadline(Duration::from_secs(3600));
+            caller.reply_by(deadline, vec![b' '; 2_000_000])
         };
+        assert_eq!(reply(true).unwrap().body().size_hint().exact(), Some(2_000_000));
+        assert!(reply(false).unwrap_err().fits.is_some());
+    }
+
+    #[test]
+    fn an_answer_is_not_begun_after_its_deadline_less_its_way() {
+        let (length, round_trip) = (Duration::from_secs(3600), Duration::from_secs(2));
+        let caller = caller(Outlet { room: 300_000, round_trip, ..Outlet::default() });
+        let arrival = caller.arrival;
         let deadline = caller.deadline(length);
         let response = caller.reply_by(deadline, vec![b' '; 1 << 20]).unwrap();
         let expiry = response.extensions().get::<Expiry>().unwrap();

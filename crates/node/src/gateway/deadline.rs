@@ -41,11 +41,26 @@ pub(super) struct Deadline {
 }
 
 impl Deadline {
-    /// When to stop waiting for labs, if a hit is likely to take so many bytes on the wire.
+    /// When to stop waiting for labs that are asked `now`. However wide the margin is, they get half
+    /// of the time that is left, and an answer that turns out too long for the rest is refused.
+    pub fn cut_off_from(
+        self,
+        now: Instant,
+        size: BatchSize,
+        hit_bytes: usize,
+    ) -> Result<Instant, Problem> {
+        let left = self.last_start(0).saturating_duration_since(now);
+        let least = (left / 2).min(left.saturating_sub(self.usual_making()));
+        let cut_off = self.cut_off(size, hit_bytes).max(now + least);
+        // An answer whose labs had no time would be of no use.
+        if now < cut_off && !left.is_zero() { Ok(cut_off) } else { Err(too_late()) }
+    }
+
+    /// That for labs that are asked at once, if a hit is likely to take so many bytes on the wire.
     ///
     /// A large batch often has far fewer hits than it asks for. So if half the deadline would not
     /// carry them all over the link anyway, its labs get that time.
-    pub fn cut_off(self, BatchSize { hits, .. }: BatchSize, hit_bytes: usize) -> Instant {
+    fn cut_off(self, BatchSize { hits, .. }: BatchSize, hit_bytes: usize) -> Instant {
         let bytes = |hit_bytes: usize| (hits * hit_bytes).min(self.longest_answer());
         let crossing = self.sending(bytes(hit_bytes.max(USUAL_HIT_BYTES)), LINK_NANOS_PER_BYTE);
         let mut margin = self.margin() + crossing;
@@ -63,12 +78,18 @@ impl Deadline {
         if size.items > 1 && bytes > self.longest_answer() {
             return Err(too_long(size, bytes, self.outlet.room));
         }
-        let last_start = self.last_start(bytes);
+        // One that cannot be split is sent, since only that widens its connection for a second try.
+        let slow_start = self.outlet.time_in_slow_start(if size.items > 1 { bytes } else { 0 });
+        let last_start = self.last_start(bytes).min(self.last_start_before(slow_start));
         if Instant::now() < last_start {
             return Ok(last_start);
         }
         refuse_after(self.last_start(0))?;
-        let quick = self.outlet.room.min(ORDINARY_BYTES);
+        let mut quick = self.outlet.room.min(ORDINARY_BYTES);
+        if slow_start > self.usual_making() {
+            // Half of a batch saves a round trip each way.
+            quick = quick.min(bytes / 2);
+        }
         if bytes <= quick {
             return Err(too_late());
         }
@@ -85,8 +106,11 @@ impl Deadline {
 
     /// An answer of so many bytes must be begun before this, or be refused.
     pub fn last_start(self, bytes: usize) -> Instant {
-        let writing = self.writing() + self.sending(bytes, LINK_NANOS_PER_BYTE);
-        self.arrival + self.length.saturating_sub(writing)
+        self.last_start_before(self.sending(bytes, LINK_NANOS_PER_BYTE))
+    }
+
+    fn last_start_before(self, sending: Duration) -> Instant {
+        self.arrival + self.length.saturating_sub(self.writing() + sending)
     }
 
     /// A request that is still waiting then could only be refused, and that should be in time too.
@@ -108,9 +132,12 @@ impl Deadline {
 
     /// For making an ordinary answer, and all that follows.
     fn margin(self) -> Duration {
+        self.usual_making().max(self.outlet.lag * LAPSES_PER_ANSWER) + self.writing()
+    }
+
+    fn usual_making(self) -> Duration {
         let usual = self.usual_margin();
-        let making = usual.saturating_sub(WRITING.max(usual / 4));
-        making.max(self.outlet.lag * LAPSES_PER_ANSWER) + self.writing()
+        usual.saturating_sub(WRITING.max(usual / 4))
     }
 
     /// For the write, and for both ways: the researcher's clock ran while the request travelled.
@@ -247,6 +274,34 @@ mod tests {
         };
         assert_eq!(cut_off(314_000), usual.cut_off(of(0), 0));
         assert_eq!(cut_off(314_000) - cut_off(14_000), 4 * usual.outlet.round_trip);
+    }
+
+    fn far(round_trip_ms: u64) -> Deadline {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        Deadline { outlet: Outlet { round_trip, ..one_second(6 << 20).outlet }, ..one_second(0) }
+    }
+
+    #[test]
+    fn the_labs_of_a_body_that_came_slowly_get_half_of_what_is_left_or_it_is_refused() {
+        let deadline = far(200);
+        let cut_off = |millis| {
+            let now = deadline.arrival + Duration::from_millis(millis);
+            let cut_off = deadline.cut_off_from(now, of(2000), USUAL_HIT_BYTES);
+            cut_off.ok().map(|cut_off| (cut_off - deadline.arrival).as_millis())
+        };
+        assert_eq!([0, 600, 720, 750].map(cut_off), [Some(500), Some(695), Some(737), None]);
+    }
+
+    #[test]
+    fn an_answer_that_slow_start_would_make_late_is_refused_with_a_size_that_is_in_time() {
+        // Its round trips are of minutes, so that the test's own time does not count.
+        let deadline = Deadline { length: Duration::from_secs(550), ..far(120_000) };
+        assert_eq!(deadline.check_answer(of(2000), 271_000).unwrap_err().fits, Some(80));
+        let last_start = deadline.check_answer(of(800), 108_000).unwrap();
+        assert_eq!(deadline.last_start(0) - last_start, 3 * deadline.outlet.round_trip);
+        let widened =
+            Deadline { outlet: Outlet { window: 122_000, ..deadline.outlet }, ..deadline };
+        assert!(widened.check_answer(of(2000), 271_000).is_ok());
     }
 
     #[test]

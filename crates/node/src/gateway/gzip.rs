@@ -21,6 +21,10 @@ const FREE_BLOCKS: usize = 1024;
 /// The largest window, and 16 more for gzip's header and trailer.
 const GZIP_WINDOW_BITS: u8 = 31;
 
+/// An extension of a request whose answer goes into a bundle. Only the whole of that is packed.
+#[derive(Clone)]
+pub(super) struct PackedLater;
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Gzip {
     is_in_body: bool,
