@@ -6,6 +6,7 @@ One file for each key decision: the problem and how we knew, the options with th
 what failed, and our wrong guesses. Designs that lost are in the history, at the commits named.
 
 [bugs/](bugs) has a page for each bug that has been found since, fixed or open. [changed-tests.md](changed-tests.md) says whether the tests that those fixes changed are as strict as before, and [cost-of-fixes.md](cost-of-fixes.md) what they cost together. [cost-of-fixes-0.4.md](cost-of-fixes-0.4.md) does that for the fixes after 0.3.0.
+[leads-after-0.5.md](leads-after-0.5.md) has what testers suspect, and nobody has followed up.
 [review-of-0.5.md](review-of-0.5.md) judges the weakened tests and the inherent limits of 0.5.0, and sorts its bugs into families.
 
 | The answer | |
