@@ -928,7 +928,7 @@ The reader wrote none of the product. Each old test was compared with those of 5
 | `the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is_not` | It no longer demands that plain uploads leave no `hashes/`, since their receipts need that (JN13). A new test demands it of generated deposits | Narrower, by design. No second reader yet |
 | `a_run_whose_hashes_are_gone_is_asked_about_until_it_is_shown_or_waived` | A library passed although hashes were lost. It must now be asked, and pass with `new=true` (TO5) | Stricter. No second reader yet |
 | The unit tests of spectrum hashes | They use the streaming interface. The tables may take 32 bytes a spectrum in place of 22, for the fine hash | The same verdicts, and the three old hashes keep their values. No second reader yet |
-| The curators of the promise check, `chaos` and `bench mesh` | A lab that loses its disk between a withdrawal and the saving of its hashes now asks about every file (TO5). The first answers that doubt with `new=true` at a lone node, and the others always send it | It answers no question about a shared scan. The files are unchanged. No second reader yet |
+| The curators of the promise check, `chaos` and `bench mesh` | A lab that loses its disk between a withdrawal and the saving of its hashes now asks about every file (TO5). The first answers that doubt with `new=true` only at a lone node to which a fault has given an old or empty disk, and records it. The others send `new=true` only when they revive a file | It answers no question about a shared scan. The files are unchanged. The tester of the fixes of copies found the first form too wide, since it answered at any lone node and would have hidden TH2. The narrower one has no second reader yet |
 | `blib_loses_its_write_ahead_log` | Its writer moved to a kit, which the probe of M6 shares | The same scene. No second reader yet |
 | `test_study.py` | Its runs with a FASTA file get `--look-up-proteins`, as section 11 of the contract asks. A merge without a look-up now lists every protein, so that test checks their reason | The same states. No second reader yet |
 | Two tests of `test_sightings.py` | One of their three spectra has too few peaks. They wanted "no covered lab has seen it" and no warning for it, which is US10. They now want the new words, once | No other warning is allowed. No second reader yet |

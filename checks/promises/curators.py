@@ -47,6 +47,7 @@ class Curator:
         if isinstance(outcome["body"], dict):
             outcome["body"].pop("warnings", None)
         if "new" not in options and self.is_in_doubt(lab, outcome):
+            self.record.note("doubt", name=name, **outcome)
             return self.send(lab, node, name, why, timeout, seen, new="true", **options)
         self.record.note("deposit", name=name, why=why, timeout=timeout, replaces=options.get("replace"), seen_at=seen_at(seen), **outcome)
         return outcome
@@ -54,8 +55,9 @@ class Curator:
     def is_in_doubt(self, lab: str, outcome: dict) -> bool:
         """A lone node may lose its disk between a withdrawal and the saving of its hashes. It then asks about every file, as copies.md says."""
         question = isinstance(outcome["body"], dict) and outcome["body"].get("question")
-        is_lone = len(self.layout["labs"][lab]["nodes"]) == 1
-        return bool(is_lone and question and question["possible"] and not question["same"] and not question["withdrawn"])
+        first, *others = self.layout["labs"][lab]["nodes"]
+        is_excused = not others and self.record.has_lost_disk(first)
+        return bool(is_excused and question and question["possible"] and not question["same"] and not question["withdrawn"])
 
     def put_context(self, lab, node, receipt, context, headers):
         return self.at(lab, node, "PUT", f"/v1/deposits/{receipt['deposit']}/context", json.dumps(context), headers={"If-Match": f'"{receipt["digest"]}"', **headers})

@@ -66,6 +66,8 @@ class Faults:
     @contextmanager
     def fault(self, kind, nodes, **more):
         entry = {"kind": kind, "nodes": list(nodes), "start": time.time(), "firm": None, **more}
+        for name in nodes if more.get("disk") else []:
+            self.record.note_lost_disk(name)
         try:
             yield entry
         finally:
