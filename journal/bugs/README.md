@@ -43,6 +43,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | GA7 | [The probe of a starved gateway can hardly show a misdated request](GA7-probe-hardly-shows-misdating.md) |
 | HA1 | [A few withdrawn scans come back among many others if their heights are rounded to two or three digits](HA1-few-scans-with-rough-heights-come-back.md) |
 | HA2 | [A later version of a library revives the scans that a replacement took out of it](HA2-later-version-revives-what-a-replacement-took-out.md) |
+| HA3 | [A lost deposit that was retired and withdrawn under 0.5.0 stops all uploads after the upgrade](HA3-retired-loss-of-050-stops-all-uploads.md) |
+| HA4 | [A node that has not heard of a deposit can send a peer the hashes of its own reading](HA4-peer-sends-the-hashes-of-its-own-reading.md) |
 | HI1 | [A replacement from an abandoned history meets a later correction or retirement](HI1-abandoned-replacement-meets-a-later-change.md) |
 | JN1 | [After restores and several faults, a run can be left with no reading](JN1-run-is-left-with-no-reading.md) |
 | JN2 | [A node that calls a file off by itself may erase a revival that has a receipt](JN2-node-may-erase-a-published-revival.md) |
@@ -131,15 +133,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | T2, T11, T14 | [Some faults were never tried](T2-some-faults-were-never-tried.md) |
 | T13 | [Tests that have failed once, or only on busy cores](T13-tests-that-failed-once.md) |
 | TF3 | [One spelling of a lost methionine gives two peptides, so look-ups miss a lab and matches turn `weak`](TF3-lost-methionine-makes-two-peptides-of-one.md) |
-| TH1 | [A node that is sent a withdrawn run with other flags keeps only a part of its hashes, and then takes the other scans](TH1-node-learns-a-part-of-a-withdrawn-run.md) |
-| TH2 | [Once a lost deposit is retired and then withdrawn, every upload gets 409, also after an upgrade](TH2-withdrawing-a-retired-loss-stops-all-uploads.md) |
-| TH3 | [A later version of a library revives withdrawn scans whose peaks were picked anew](TH3-later-version-revives-scans-that-were-picked-anew.md) |
-| TH4 | [With lost hashes, withdrawn scans come back unasked if either deposit is part of a replacement](TH4-lost-hashes-do-not-stop-every-upload.md) |
-| TH5 | [Two predicted libraries pass for copies, and the advised `--replace` erases the first](TH5-predicted-libraries-pass-for-copies.md) |
 | TH6 | [A plain upload doubles live scans with no warning, at a node whose tables lack that deposit](TH6-receipt-is-silent-about-what-it-could-not-compare.md) |
-| TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
-| TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
-| TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
 | TL6 | [Three gzipped uploads hold every parser, and another curator waits](TL6-gzipped-uploads-hold-every-parser.md) |
 | UP1 | [A replacement that was repeated under 0.5.0 makes the next plain one get 428](UP1-repeat-under-050-passes-for-a-keeping.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
@@ -979,6 +973,14 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TL3 | [A default answer reaches a far researcher late, and the gateway could tell](TL3-slow-start-makes-an-answer-late.md) |
 | TL4 | [The page's bundles are refused, although their gzip fits the socket](TL4-bundle-is-refused-although-it-fits.md) |
 | TL5 | [An empty line after a body gets the connection's next search refused](TL5-empty-line-ages-the-next-request.md) |
+| TH1 | [A node that is sent a withdrawn run with other flags keeps only a part of its hashes, and then takes the other scans](TH1-node-learns-a-part-of-a-withdrawn-run.md) |
+| TH2 | [Once a lost deposit is retired and then withdrawn, every upload gets 409, also after an upgrade](TH2-withdrawing-a-retired-loss-stops-all-uploads.md) |
+| TH3 | [A later version of a library revives withdrawn scans whose peaks were picked anew](TH3-later-version-revives-scans-that-were-picked-anew.md) |
+| TH4 | [With lost hashes, withdrawn scans come back unasked if either deposit is part of a replacement](TH4-lost-hashes-do-not-stop-every-upload.md) |
+| TH5 | [Two predicted libraries pass for copies, and the advised `--replace` erases the first](TH5-predicted-libraries-pass-for-copies.md) |
+| TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
+| TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
+| TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
 | TO1 | [A node of three vouches with a replaced machine, so `complete` answers show a removed disease](TO1-replaced-machine-vouches-through-a-peer.md) |
 | TO2 | [A node that is moved from an early backup goes on alone, and a lab of two loses a deposit with one disk](TO2-early-backup-makes-a-lone-node.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |

@@ -1,6 +1,6 @@
 # TH1: A node that is sent a withdrawn run with other flags keeps only a part of its hashes, and then takes the other scans
 
-It is open. Found by the tester of the fixes of copies.
+Found by the tester of the fixes of copies.
 
 It takes one node of three that is down from a deposit until its withdrawal. In the 2 s before it first asks its peers, it is sent the same files with other flags, here without `--keep-unidentified`. With `lost`, a lone node has lost its hashes, and there is no such window.
 
@@ -12,10 +12,15 @@ The files are refused, and the node keeps the hashes of their 20 labelled scans 
 
 `Comparer::learn` in `lab/curators/comparing.rs` stores whatever this upload reads, and neither compares it with the record nor asks the peers first. `WithdrawnHashes::keep` never replaces hashes that are there. `spread` gives the part to peers that lack the hashes.
 
-## A sound fix
+## Fix
 
-Ask the peers first. Count shown hashes as the deposit's only if the digest of the entries is the recorded one. Otherwise go on asking, and say that the flags differ. TH9 needs the same check.
+The lab learns from a shown file only if it gives the recorded entries, by the proof that restores a lost deposit. Otherwise it refuses the file as before, and goes on asking its peers and its curator. A deposit with an earlier revision of the readers may have been converted otherwise, so there it is enough that the file gives as many spectra.
+
+## What it cost
+
+A shown file is read twice. The refusal does not say that nothing was learnt, but the next upload is asked again.
 
 ## Tests
 
-The probe [`returning_node_learns_a_part_of_a_withdrawn_run`](../../checks/probes/removals/returning_node_learns_a_part_of_a_withdrawn_run.py) is expected to fail, also with `lost`.
+- The probe [`returning_node_learns_a_part_of_a_withdrawn_run`](../../checks/probes/removals/returning_node_learns_a_part_of_a_withdrawn_run.py), also with `lost`
+- `a_lab_learns_nothing_from_a_withdrawn_file_whose_flags_leave_scans_out` in `crates/cli/tests/custody/hashes.rs`

@@ -1,6 +1,6 @@
 # TH3: A later version of a library revives withdrawn scans whose peaks were picked anew
 
-It is open. Found by the tester of the fixes of copies.
+Found by the tester of the fixes of copies.
 
 It takes plain use. It is the scene of SU9, but the patient's scans come from another peak picker, with their numbers and times.
 
@@ -12,10 +12,15 @@ By themselves those 50 scans get 409. In a version that is sent with `--replace=
 
 `has_scans_beyond` in `library/spectrum_hashes/likeness.rs` merges only the columns `EXACT` and `COARSE`. The upload's times are in its column `TIMES`, while stored ones lie among the exact hashes. So the fixes of SU9 and JN14 do not meet.
 
-## A sound fix
+## Fix
 
-Also count the upload's `TIMES` that the withdrawn deposit has and the target lacks, from `LEAST_TIMES` on. A target that was just hashed from the log has them in `TIMES` too, so read both through `stored(EXACT)`.
+The upload's times are sought among the stored exact hashes of both deposits. Five that only the withdrawn one has raise the question.
+
+## What it cost
+
+Such a replacement reads the hashes a third time. If the target has the same scans without their times, the lab asks although nothing comes back, and `--revive` answers that.
 
 ## Tests
 
-The probe [`later_version_revives_scans_that_were_picked_anew`](../../checks/probes/removals/later_version_revives_scans_that_were_picked_anew.py) is expected to fail.
+- The probe [`later_version_revives_scans_that_were_picked_anew`](../../checks/probes/removals/later_version_revives_scans_that_were_picked_anew.py)
+- `scans_that_were_picked_anew_are_beyond_a_deposit_that_lacks_them` in `crates/library/src/spectrum_hashes/tests.rs`

@@ -1,6 +1,6 @@
 # TH4: With lost hashes, withdrawn scans come back unasked if either deposit is part of a replacement
 
-It is open. Found by the tester of the fixes of copies.
+Found by the tester of the fixes of copies.
 
 It takes the move of TO5, without `withdrawn-hashes/`, and one of two things. A clean version had replaced the withdrawn library, as the lab advises. Or the upload replaces some other deposit (`replacement`).
 
@@ -12,10 +12,15 @@ In the first case nobody is asked anything, so nobody learns of the loss, and a 
 
 Both are in `lab/machine/verdict/copies.rs`. `may_be` begins with `!self.is_replaced(..)`, although the replacement lacks the scans for which the deposit was withdrawn. `judge_copies` drops all of `possible` if `replaced.is_some()`, since "files that are one deposit are none of the others", which is false of a merged library.
 
-## A sound fix
+## Fix
 
-Excuse a replaced deposit only if no curator took it back (`was_taken_back`). For a replacement, keep each suspect that `has_lost_hashes`, but for its target.
+A replaced deposit whose hashes are lost is excused only if no curator took it back. A replacement is asked about every such deposit but its target.
+
+## What it cost
+
+In a lab that has lost hashes, a replacement needs `--new` too.
 
 ## Tests
 
-The probe [`lost_hashes_do_not_stop_every_upload`](../../checks/probes/removals/lost_hashes_do_not_stop_every_upload.py) is expected to fail, also with `replacement`.
+- The probe [`lost_hashes_do_not_stop_every_upload`](../../checks/probes/removals/lost_hashes_do_not_stop_every_upload.py), also with `replacement`
+- `a_replacement_hides_no_loss_of_hashes` in `crates/cli/tests/custody/hashes.rs`

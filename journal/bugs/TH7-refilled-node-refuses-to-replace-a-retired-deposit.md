@@ -1,6 +1,6 @@
 # TH7: A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it
 
-It is open. Found by the tester of the fixes of copies.
+Found by the tester of the fixes of copies.
 
 It takes a retirement, and one node that refills an empty disk.
 
@@ -12,10 +12,15 @@ That node says "these files have spectra of deposit 1 (retired) ... add --replac
 
 `Judge::named` in `lab/machine/verdict/copies.rs` looks into `comparison.withdrawn` only if the deposit is withdrawn. For a retired one it needs `comparison.held`, which has only files of the log. By the code, a copy whose peaks were picked anew is refused likewise at every node.
 
-## A sound fix
+## Fix
 
-Take the branch of withdrawn deposits for retired ones too.
+The kept hashes of a retired deposit prove a replacement, as those of a withdrawn one do. A retired deposit without hashes still needs `--digest`.
+
+## What it cost
+
+Nothing that we know of.
 
 ## Tests
 
-The probe [`refilled_node_refuses_to_replace_a_retired_deposit`](../../checks/probes/removals/refilled_node_refuses_to_replace_a_retired_deposit.py) is expected to fail.
+- The probe [`refilled_node_refuses_to_replace_a_retired_deposit`](../../checks/probes/removals/refilled_node_refuses_to_replace_a_retired_deposit.py)
+- `a_node_that_lacks_a_retired_file_obeys_a_replacement_that_has_its_scans` in `crates/cli/tests/custody/hashes.rs`

@@ -1,6 +1,6 @@
 # TH8: Showing the lab the file of a retired deposit teaches it nothing
 
-It is open. Found by the tester of the fixes of copies.
+Found by the tester of the fixes of copies.
 
 It takes a lost deposit that was retired, which is what retiring is for, and whose file turns up later.
 
@@ -12,10 +12,15 @@ The file is refused, but the lab keeps no hashes. Ten of its scans then get 201,
 
 `recognise` in `lab/machine/requests/upload.rs` asks for `UploadStep::Learn` only if the refusal is `Refusal::Withdrawn`.
 
-## A sound fix
+## Fix
 
-Learn from a retired deposit's file too, with the check of TH1.
+The lab learns from a retired deposit's file too, with the check of [TH1](TH1-node-learns-a-part-of-a-withdrawn-run.md).
+
+## What it cost
+
+Nothing that we know of.
 
 ## Tests
 
-The probe [`shown_file_of_a_retired_deposit_is_not_learnt`](../../checks/probes/removals/shown_file_of_a_retired_deposit_is_not_learnt.py) is expected to fail.
+- The probe [`shown_file_of_a_retired_deposit_is_not_learnt`](../../checks/probes/removals/shown_file_of_a_retired_deposit_is_not_learnt.py)
+- `a_lab_learns_the_scans_of_a_retired_loss_from_its_file` in `crates/cli/tests/custody/hashes.rs`

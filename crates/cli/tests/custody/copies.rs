@@ -55,7 +55,7 @@ async fn await_erased(lab: &Lab, node: &str, seed: u32) {
 }
 
 /// Removes the node's copies of the withdrawn deposits' hashes, as if 0.4.0 had erased those.
-fn lose_hashes(lab: &mut Lab, node: &str) {
+pub fn lose_hashes(lab: &mut Lab, node: &str) {
     lab.mesh.kill(node);
     let mut folders = vec![lab.data(node).ancestors().nth(2).unwrap().to_owned()];
     while let Some(folder) = folders.pop() {

@@ -202,3 +202,110 @@ async fn a_comparison_notices_that_a_deposits_file_has_gone_although_its_hashes_
     let is_lost = async || (curator.to_restore().await == [1]).then_some(()).ok_or(String::new());
     eventually(is_lost).await;
 }
+
+async fn retire_the_first(lab: &Lab) {
+    let digest = blake3::hash(&file(1)).to_hex();
+    let line = format!("admin retire {LAB} 1 --digest {digest}");
+    assert_eq!(crate::renumbering::refusal_of(lab, &line), None);
+}
+
+/// A lone node that has lost the file of its only deposit, which the administrator has retired.
+async fn lab_with_a_retired_loss() -> Lab {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    lab.reboot(LAB, |data| fs::remove_file(log_file(data, &file(1))).unwrap());
+    let are_lost = async |numbers: &[u32]| {
+        (curator.to_restore().await == numbers).then_some(()).ok_or(format!("not {numbers:?}"))
+    };
+    eventually(async || are_lost(&[1]).await).await;
+    retire_the_first(&lab).await;
+    eventually(async || are_lost(&[]).await).await;
+    lab
+}
+
+#[tokio::test]
+async fn withdrawing_a_retired_loss_stops_no_upload() {
+    let lab = lab_with_a_retired_loss().await;
+    let (curator, digest) = (lab.curator(LAB), blake3::hash(&file(1)).to_hex());
+    curator.client().withdraw(1, Some(&digest)).await.unwrap();
+    assert_eq!(verdict_on(&curator, file(2)).await.0, 201);
+}
+
+#[tokio::test]
+async fn a_lab_learns_the_scans_of_a_retired_loss_from_its_file() {
+    let lab = lab_with_a_retired_loss().await;
+    for bytes in [file(1), [file(1), file(2)].concat()] {
+        assert_eq!(verdict_on(&lab.curator(LAB), bytes).await.0, 409);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_a_retired_file_obeys_a_replacement_that_has_its_scans() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(LAB).deposit(1).await;
+    retire_the_first(&lab).await;
+    the_file_in(&lab.data(LAB).join("withdrawn-hashes")).await;
+    lab.reboot(NODES[1], wipe);
+    let (curator, bytes) = (lab.curator(NODES[1]), [file(1), file(2)].concat());
+    assert!(verdict_on(&curator, bytes.clone()).await.1.contains("--replace=1"));
+    assert_eq!(curator.having_looked().await.decide("name=a.mgf&replace=1", bytes).await, 201);
+}
+
+/// Has the lone node lose both copies of the hashes of deposit 1, which is withdrawn.
+async fn forget_the_first(lab: &mut Lab, bytes: &[u8]) {
+    let path = log_file(&lab.data(LAB), bytes);
+    eventually(async || (!path.exists()).then_some(()).ok_or("it is not erased".to_owned())).await;
+    crate::copies::lose_hashes(lab, LAB);
+}
+
+#[tokio::test]
+async fn a_replacement_hides_no_loss_of_hashes() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, both) = (lab.curator(LAB), [file(1), file(2)].concat());
+    curator.save("name=a.mgf", both.clone()).await;
+    curator.client().withdraw(1, None).await.unwrap();
+    curator.having_looked().await.save("name=a.mgf&replace=1", file(1)).await;
+    forget_the_first(&mut lab, &both).await;
+    assert_eq!(verdict_on(&curator, file(2)).await.0, 409);
+    let (curator, later) = (curator.having_looked().await, [both, file(3)].concat());
+    assert_eq!(curator.decide("name=a.mgf&replace=2", later.clone()).await, 409);
+    assert_eq!(curator.decide("name=a.mgf&replace=2&new=true", later).await, 201);
+}
+
+/// The scans of `file(1)`, and those of `file(2)` without their labels.
+fn half_labelled() -> Vec<u8> {
+    let lines = String::from_utf8(file(2)).unwrap();
+    let unlabelled = lines.split_inclusive('\n').filter(|it| !it.starts_with("SEQ="));
+    [file(1), String::from_iter(unlabelled).into_bytes()].concat()
+}
+
+#[tokio::test]
+async fn a_node_keeps_no_hashes_of_another_reading_than_the_withdrawn_one() {
+    let (mut lab, other, bytes) = (Lab::of_nodes(3).await, Lab::of_nodes(1).await, half_labelled());
+    // This is the file that a crash leaves of an upload with other flags.
+    other.curator(LAB).save("name=a.mgf&skip_invalid=true", bytes.clone()).await;
+    lab.curator(LAB).deposit(3).await;
+    lab.curator(NODES[2]).await_holding(1).await;
+    lab.mesh.kill(NODES[2]);
+    lab.curator(LAB).save("name=a.mgf&unidentified=keep", bytes.clone()).await;
+    lab.curator(LAB).client().withdraw(2, None).await.unwrap();
+    fs::copy(log_file(&other.data(LAB), &bytes), log_file(&lab.data(NODES[2]), &bytes)).unwrap();
+    lab.mesh.restart(NODES[2]).unwrap();
+    the_file_in(&lab.data(NODES[2]).join("withdrawn-hashes")).await;
+    assert_eq!(verdict_on(&lab.curator(NODES[2]), file(2)).await.0, 409);
+}
+
+#[tokio::test]
+async fn a_lab_learns_nothing_from_a_withdrawn_file_whose_flags_leave_scans_out() {
+    let (mut lab, bytes) = (Lab::of_nodes(1).await, half_labelled());
+    let (curator, whole) = (lab.curator(LAB), "name=a.mgf&unidentified=keep");
+    curator.save(whole, bytes.clone()).await;
+    curator.client().withdraw(1, None).await.unwrap();
+    forget_the_first(&mut lab, &bytes).await;
+    assert_eq!(curator.decide("name=a.mgf&skip_invalid=true", bytes.clone()).await, 409);
+    assert_eq!(verdict_on(&curator, file(2)).await.0, 409);
+    assert_eq!(curator.decide(whole, bytes).await, 409);
+    assert!(verdict_on(&curator, file(2)).await.1.contains("revive=1"));
+    assert_eq!(verdict_on(&curator, file(3)).await.0, 201);
+}

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use crate::lab::*;
 
 /// What the command complains of, if it fails.
-fn refusal_of(lab: &Lab, line: &str) -> Option<String> {
+pub fn refusal_of(lab: &Lab, line: &str) -> Option<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
     command.args(line.split(' ')).args(["--yes", "--mesh"]).arg(lab.root());
     let output = command.stdin(Stdio::null()).output().unwrap();

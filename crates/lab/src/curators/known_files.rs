@@ -230,6 +230,19 @@ fn held(
     }
 }
 
+/// Whether the upload, which is the files of a removed deposit, is read with all the scans of that.
+pub fn has_all_scans(
+    disk: &Storage,
+    record: &RecordedDeposit,
+    request: &DepositRequest,
+) -> Result<bool, DepositError> {
+    let today = parse::survey(request, |_| ())?;
+    let has_as_many = today.spectra >= record.reading.spectra();
+    // Today's command cannot repeat an earlier release's conversion, so there the count must do.
+    let is_old = record.reading.provenance.revision < Revision::CURRENT;
+    Ok(is_old && has_as_many || readers_of(disk, record, request, Some(&today))?.is_some())
+}
+
 /// Whether a lost deposit had the very entries that were surveyed.
 fn is_proved_same(
     disk: &Storage,

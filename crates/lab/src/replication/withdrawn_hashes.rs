@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use library::{Digest, Error, SpectrumHashes, TempFile};
 use net::Level;
+use spectra::Provenance;
 
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
 use super::peer::Peer;
@@ -28,14 +29,17 @@ pub struct Wanted {
     /// See [`LabMachine::is_hashed`]. What a peer said before that became true no longer counts.
     pub is_hashed: bool,
     pub spectra: u64,
+    pub recorded: Option<Provenance>,
     /// Whether a peer is asked that has said that it lacks them. It may have been shown the file since.
     pub asks_again: bool,
 }
 
 impl Wanted {
     pub fn of(digest: Digest, machine: &LabMachine, asks_again: bool) -> Wanted {
-        let spectra = machine.record_of(&digest).map_or(0, |it| it.reading.spectra());
-        Wanted { digest, is_hashed: machine.is_hashed(&digest), spectra, asks_again }
+        let reading = machine.record_of(&digest).map(|it| it.reading);
+        let (spectra, recorded) =
+            (reading.map_or(0, |it| it.spectra()), reading.map(|it| it.provenance));
+        Wanted { digest, is_hashed: machine.is_hashed(&digest), spectra, recorded, asks_again }
     }
 }
 
@@ -56,7 +60,7 @@ pub async fn gather(
     let is_lacking = |it: &Wanted| !storage.withdrawn_hashes.has(&it.digest);
     let mut kept = Ok(());
     for it in &wanted {
-        kept = kept.and(storage.clone().keep_hashes(it.digest).await);
+        kept = kept.and(storage.clone().keep_hashes(it.digest, it.recorded).await);
     }
     kept?;
     wanted.retain(is_lacking);

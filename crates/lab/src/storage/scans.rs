@@ -115,7 +115,12 @@ impl Storage {
     }
 
     /// Saves the hashes of a removed deposit, if the log has its file. After that the file may go.
-    pub async fn keep_hashes(self: Arc<Self>, digest: Digest) -> Result<(), Error> {
+    /// A failed upload may have left another reading than the `recorded` one, which does not count.
+    pub async fn keep_hashes(
+        self: Arc<Self>,
+        digest: Digest,
+        recorded: Option<Provenance>,
+    ) -> Result<(), Error> {
         let is_due = move |disk: &Storage| {
             !disk.withdrawn_hashes.has(&digest) && disk.library.holds(&digest)
         };
@@ -125,6 +130,7 @@ impl Storage {
         let turn = self.keeping_hashes.clone().lock_owned().await;
         let keep = move |disk: &Storage| {
             let (_turn, store) = (turn, &disk.withdrawn_hashes);
+            recorded.iter().for_each(|it| disk.library.require_reading(&digest, *it));
             if !is_due(disk) {
                 return Ok(());
             }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 
 use super::column::merged;
 use super::kinds::{COARSE, EXACT, KINDS, NAME, POSITIONS, RUN, STORED_KINDS, TIMES};
@@ -27,6 +27,8 @@ pub enum Likeness {
     Times,
     /// Many of their spectra have the very same m/z, with other heights.
     Positions,
+    /// Both of those. It proves no more, since both follow from the peptides in a predicted library.
+    PositionsAndTimes,
     /// The run that it was made from has scans of the deposit, which the file leaves out.
     Run,
     /// It has scans of the deposit.
@@ -48,10 +50,11 @@ pub fn has_scans_beyond(
     deposit: &SpectrumHashes,
     other: &SpectrumHashes,
 ) -> io::Result<bool> {
-    let count = |kind: usize| {
-        let sets = [other, deposit, own].into_iter().enumerate();
-        let all =
-            merged(sets.map(|(nth, set)| set.columns[kind].iter().map_ok(move |it| (it, nth))));
+    // A deposit keeps its times among its exact hashes.
+    let count = |kind: usize, stored_as: usize| {
+        let stored = [other, deposit].map(|set| Either::Left(set.stored(stored_as).1));
+        let sets = stored.into_iter().chain([Either::Right(own.columns[kind].iter())]);
+        let all = merged(sets.enumerate().map(|(nth, set)| set.map_ok(move |it| (it, nth))));
         // The sets that have a hash follow each other in that order.
         all.process_results(|all| {
             let triples = [(0, usize::MAX)].into_iter().chain(all).tuple_windows();
@@ -62,7 +65,9 @@ pub fn has_scans_beyond(
                 .count()
         })
     };
-    Ok(count(EXACT)? > 0 || count(COARSE)? >= MANY_COARSE)
+    Ok(count(EXACT, EXACT)? > 0
+        || count(COARSE, COARSE)? >= MANY_COARSE
+        || count(TIMES, EXACT)? >= LEAST_TIMES)
 }
 
 pub fn likeness(
@@ -90,7 +95,7 @@ pub fn likeness(
         let has_positions =
             shared[POSITIONS][POSITIONS] >= LEAST_POSITIONS && has_share(POSITIONS, 8)?;
         match (has_positions, shared[TIMES][EXACT] >= LEAST_TIMES) {
-            (true, true) => Some(Likeness::Scans),
+            (true, true) => Some(Likeness::PositionsAndTimes),
             (true, false) => Some(Likeness::Positions),
             (false, true) => Some(Likeness::Times),
             (false, false) => (shared[NAME][EXACT] > 0).then_some(Likeness::Name),

@@ -245,16 +245,38 @@ fn rounded_scans_are_known_among_many_others() {
     assert!(!is_known(0..0, None));
 }
 
+/// An injection whose scans have numbers, times and precursors of their own.
+fn run(number: u32, first_scan: u32) -> Vec<Entry> {
+    let scans = injection(number, 0..200).into_iter().zip(first_scan..);
+    Vec::from_iter(scans.map(|(entry, index)| {
+        let spectrum =
+            Spectrum { precursor_mz: f64::from(400 + index - first_scan), ..entry.spectrum };
+        Entry { index, spectrum, ..entry }
+    }))
+}
+
+#[test]
+fn computed_masses_and_times_together_prove_no_shared_scan() {
+    let (folder, lab) = (tempfile::tempdir().unwrap(), Lab::of([run(0, 1)]));
+    let other_model = changed(run(0, 1), |it| it.intensity.reverse());
+    let [(0, likeness)] = lab.find(&index_in(&folder), &other_model, &[])[..] else { panic!() };
+    assert!(Likeness::Positions < likeness && likeness < Likeness::Run, "{likeness:?}");
+}
+
+#[test]
+fn scans_that_were_picked_anew_are_beyond_a_deposit_that_lacks_them() {
+    let (first, anew) = (run(0, 1), run(1, 1));
+    let deposit = opened(digest(1), &stored(&hashes(&first))).unwrap();
+    let fresh = hashes(&first[..100]);
+    for other in [opened(digest(1), &stored(&fresh)).unwrap(), fresh] {
+        let is_beyond =
+            |scans| has_scans_beyond(&hashes(&anew[..scans]), &deposit, &other).unwrap();
+        assert!(is_beyond(105) && !is_beyond(100));
+    }
+}
+
 #[test]
 fn scans_whose_peaks_were_picked_anew_are_known_by_their_times() {
-    let run = |number, first_scan: u32| {
-        let scans = injection(number, 0..200).into_iter().zip(first_scan..);
-        Vec::from_iter(scans.map(|(entry, index)| {
-            let spectrum =
-                Spectrum { precursor_mz: f64::from(400 + index - first_scan), ..entry.spectrum };
-            Entry { index, spectrum, ..entry }
-        }))
-    };
     let (folder, lab) = (tempfile::tempdir().unwrap(), Lab::of([run(0, 1)]));
     let find = |file: &[Entry]| lab.find(&index_in(&folder), file, &[]);
     assert_eq!(find(&run(1, 1)[50..55]), [(0, Likeness::Times)]);
