@@ -968,11 +968,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TG5 | [At level 18, a folder that 0.5.0 backed up brings back old dates and addresses](TG5-folder-of-050-brings-back-old-rows.md) |
 | TG6 | [A sheet with `--login --replace` undoes `remove-from-group`, and says nothing](TG6-corrected-address-undoes-a-removal-from-a-group.md) |
 | TG7 | [A second restore revives the token of an unbound account](TG7-later-backup-revives-an-unbound-accounts-token.md) |
-| TL1 | [A far researcher gets an answer that covers no lab](TL1-far-researcher-gets-no-labs.md) |
-| TL2 | [An answer gets 200 and is then cut, when the gateway's memory is full](TL2-answer-is-cut-for-memory.md) |
-| TL3 | [A default answer reaches a far researcher late, and the gateway could tell](TL3-slow-start-makes-an-answer-late.md) |
-| TL4 | [The page's bundles are refused, although their gzip fits the socket](TL4-bundle-is-refused-although-it-fits.md) |
-| TL5 | [An empty line after a body gets the connection's next search refused](TL5-empty-line-ages-the-next-request.md) |
 | TH1 | [A node that is sent a withdrawn run with other flags keeps only a part of its hashes, and then takes the other scans](TH1-node-learns-a-part-of-a-withdrawn-run.md) |
 | TH2 | [Once a lost deposit is retired and then withdrawn, every upload gets 409, also after an upgrade](TH2-withdrawing-a-retired-loss-stops-all-uploads.md) |
 | TH3 | [A later version of a library revives withdrawn scans whose peaks were picked anew](TH3-later-version-revives-scans-that-were-picked-anew.md) |
@@ -981,6 +976,11 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH7 | [A node that lacks a retired deposit's file advises `--replace=N`, and then refuses it](TH7-refilled-node-refuses-to-replace-a-retired-deposit.md) |
 | TH8 | [Showing the lab the file of a retired deposit teaches it nothing](TH8-shown-file-of-a-retired-deposit-is-not-learnt.md) |
 | TH9 | [A node keeps the hashes of a failed upload as those of the withdrawn deposit, and takes its other scans](TH9-node-hashes-its-own-reading-of-a-withdrawn-run.md) |
+| TL1 | [A far researcher gets an answer that covers no lab](TL1-far-researcher-gets-no-labs.md) |
+| TL2 | [An answer gets 200 and is then cut, when the gateway's memory is full](TL2-answer-is-cut-for-memory.md) |
+| TL3 | [A default answer reaches a far researcher late, and the gateway could tell](TL3-slow-start-makes-an-answer-late.md) |
+| TL4 | [The page's bundles are refused, although their gzip fits the socket](TL4-bundle-is-refused-although-it-fits.md) |
+| TL5 | [An empty line after a body gets the connection's next search refused](TL5-empty-line-ages-the-next-request.md) |
 | TO1 | [A node of three vouches with a replaced machine, so `complete` answers show a removed disease](TO1-replaced-machine-vouches-through-a-peer.md) |
 | TO2 | [A node that is moved from an early backup goes on alone, and a lab of two loses a deposit with one disk](TO2-early-backup-makes-a-lone-node.md) |
 | TO3, TC5 | [A node that lacks a retired deposit takes its scans](TO3-node-without-a-retired-file-takes-its-scans.md) |
