@@ -16,6 +16,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | AS12 | [The recipe for Comet fails on two kinds of sound run, and no reason is shown](AS12-comet-fails-without-a-reason.md) |
 | AS13 | [One sound Parquet table aborts the command, and another is refused](AS13-sound-parquet-tables-are-not-read.md) |
 | CH4 | [At a lab that a generator has filled, withdrawals can still starve a plain upload](CH4-withdrawals-starve-a-plain-upload-at-a-prefilled-lab.md) |
+| CH5 | [`lab context` that waits for its lab undoes a later correction](CH5-waiting-correction-undoes-a-later-one.md) |
 | CO16 | [A lab that has ever had a retirement can be `unproven` for 2 s whenever the directory restarts](CO16-old-retirement-makes-a-lab-unproven.md) |
 | F340 | [far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 | F655, F657 | [Healthy labs were missing in long runs](F655-healthy-labs-are-missing-in-long-runs.md) |
@@ -136,6 +137,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH6 | [A plain upload doubles live scans with no warning, at a node whose tables lack that deposit](TH6-receipt-is-silent-about-what-it-could-not-compare.md) |
 | TL6 | [Three gzipped uploads hold every parser, and another curator waits](TL6-gzipped-uploads-hold-every-parser.md) |
 | UP1 | [A replacement that was repeated under 0.5.0 makes the next plain one get 428](UP1-repeat-under-050-passes-for-a-keeping.md) |
+| TS7 | [A late adoption without a body publishes a file that was set aside after it was sent](TS7-late-adoption-takes-a-later-file.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
@@ -994,6 +996,13 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TR6 | [A merge with a folder of 0.5.0 turns a positive sample's `not_searchable` into `not_detected`](TR6-merge-trusts-holdings-of-050.md) |
 | TR7 | [Python's `seen` gives no warning for an ion trap's scans that come from pyteomics](TR7-python-says-nobody-saw-an-ion-traps-scan.md) |
 | TR8 | [With one look-up for a whole merge, a sample of another chemistry gets a false `other_forms`](TR8-one-look-up-gives-a-merge-a-false-reason.md) |
+| TS1 | [`lab context` undoes a later correction when it tries again](TS1-retried-correction-undoes-a-later-one.md) |
+| TS2 | [`deposit --replace` of several files erases a deposit that was kept after it began](TS2-several-files-overrule-a-keeping.md) |
+| TS3 | [A replacement that waits for its lab erases a later deposit, and overrules a keeping or a correction](TS3-waiting-replacement-overrules-later-changes.md) |
+| TS4 | [A late `DELETE /v1/files/DIGEST` erases a run that was revived with `--replace=N`](TS4-late-file-withdrawal-erases-a-revival.md) |
+| TS5 | [A plain `revive=N` of a replaced deposit outlasts the withdrawal of its run](TS5-revival-outlasts-a-replaced-runs-withdrawal.md) |
+| TS6 | [After a restore, a repeated `withdraw DIGEST` erases the only copy of a revival that has a receipt](TS6-repeated-withdrawal-erases-a-set-aside-revival.md) |
+| TS8 | [`lab settle --adopt --revive N` that waits for its lab outlasts a confirmed withdrawal](TS8-waiting-adoption-outlasts-a-withdrawal.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |

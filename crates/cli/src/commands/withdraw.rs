@@ -248,6 +248,12 @@ fn confirm<'a>(
             {
                 eprintln!("warning: {lab} has no deposit with the digest {digest} to withdraw.");
                 eprintln!("That file will be refused if it is sent again.");
+                if list.set_aside.iter().any(|it| it.digest != *digest) {
+                    eprintln!(
+                        "A revival of it that is set aside has another digest, and stays. \
+                         `spectramesh lab deposits` lists the files that are set aside."
+                    );
+                }
                 forgotten.push(digest.as_str());
             }
             continue;

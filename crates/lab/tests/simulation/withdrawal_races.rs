@@ -108,6 +108,34 @@ fn a_files_withdrawal_erases_its_revival_that_has_no_number() {
     }
 }
 
+#[test]
+fn a_files_withdrawal_spares_its_revival_that_is_set_aside() {
+    for mut world in worlds() {
+        let revived = successor(&digest(1));
+        world.promises[0].asked_to_withdraw.extend([digest(1), revived]);
+        world.nodes[0].disk.write_file(revived, Default::default());
+        world.start_lab_on(world.copy_disks());
+        world.ask(Request::WithdrawFile(digest(1)));
+        world.run_for(ms(15_000));
+        assert_eq!(world.set_aside_at_the_first_node(), [revived]);
+    }
+}
+
+#[test]
+fn a_files_withdrawal_spares_the_replacement_that_has_revived_its_run() {
+    for mut world in labs_of(1..=3).take(20) {
+        world.ask(Request::WithdrawFile(digest(1)));
+        world.run_for(ms(2000));
+        let revival = world.revival();
+        world.reply_to(0, revival);
+        world.run_for(ms(15_000));
+        let late = world.reply_to(0, Request::WithdrawFile(digest(1)));
+        world.run_for(ms(15_000));
+        assert_eq!(late.take().unwrap().err(), Some(Refusal::Replaced(2, digest(2))));
+        assert_eq!(world.published(), (2, vec![1]));
+    }
+}
+
 /// It needs no fault, but only a slow write of one node's tip.
 #[test]
 fn a_withdrawal_does_not_succeed_by_another_that_then_loses_against_a_replacement() {

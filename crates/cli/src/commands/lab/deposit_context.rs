@@ -109,7 +109,8 @@ fn corrected(
     Ok(source.apply(name, &DepositContext::from_map(present)?)?.to_map())
 }
 
-/// If the listed context was not the latest, the flags are applied to the one that is.
+/// If the context has changed since it was listed, it is only confirmed as it is. The change may have
+/// undone an earlier try of this very correction.
 async fn correct(
     lab: &Lab,
     record: &DepositRecord,
@@ -121,6 +122,12 @@ async fn correct(
         match lab.set_context(record.deposit, &record.digest, &seen, &wanted).await {
             Err(Error::Rejected(Problem { present: Some(present), .. })) => {
                 wanted = corrected(record, &present.context, present.context_lost, source)?;
+                ensure!(
+                    wanted == DepositContext::from_map(&present.context)?.to_map(),
+                    "it was changed after this command began, and is now: {}. To correct that, run \
+                     the command again",
+                    describe_context(Some(&present.context))
+                );
                 seen = present.context_version;
             }
             outcome => return Ok(outcome?),

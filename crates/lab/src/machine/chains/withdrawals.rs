@@ -13,7 +13,7 @@ use directory::{Era, RecordedDeposit};
 use library::Digest;
 use spectra::ShortDigest;
 
-use super::{Chains, is_link_to, link_of, reach, stem};
+use super::{Chains, is_link_to, is_revival, link_of, reach, stem};
 use crate::machine::ledger::Ledger;
 use crate::machine::marks::{Mark, RunWithdrawal, start_of};
 
@@ -49,6 +49,19 @@ impl<'a> Chains<'a> {
     pub fn withdrawals_of(self, file: Digest) -> impl Iterator<Item = RunWithdrawal> {
         let first = directory::replacement_link(&file, 0);
         self.ledger.marks().withdrawals(first).take_while(move |it| stem(&it.link) == stem(&first))
+    }
+
+    /// Whether the sender of this replacement knew that its predecessor was gone. A link of 0.4 does not tell.
+    pub(super) fn revives(self, new: &RecordedDeposit) -> bool {
+        link_of(new).is_some_and(|link| {
+            is_revival(link) && !self.predecessor(new).is_some_and(|old| is_link_to(link, old))
+        })
+    }
+
+    /// Whether this file's run was brought back after a removal, and is still live.
+    pub fn is_revived(self, file: Digest) -> bool {
+        let mut revivals = self.later(file).into_iter().filter(|it| self.revives(it));
+        revivals.any(|it| self.is_live(it) || self.heir(it.digest).is_some())
     }
 
     /// Every node hears of a retirement from the directory, before it withdraws anything.
