@@ -1,6 +1,6 @@
 """context.md: "A deposit that `--replace` makes keeps the old context, unless you give another." "A node with an old or empty disk gets its contexts back."
 
-A lone node far from the directory starts on an empty disk, and then on an old one, while a curator's `deposit --replace` is trying to reach it.
+A lone node far from the directory starts on an empty disk, and then on an old one, while a curator's `deposit --replace=N` is trying to reach it.
 Each replacement must have the context that was last confirmed. With the argument `control` the curator waits 5 s after the start."""
 import json
 import shutil
@@ -39,7 +39,7 @@ def keeps_context(mesh, nth, disk):
     if "control" in sys.argv:
         until("the node lists its deposits", lambda: listed(mesh))
         time.sleep(5)
-    done = mesh.run(*deposit, "--replace")
+    done = mesh.run(*deposit, f"--replace={number}")
     need(f"the run is replaced: {done.stderr}", done.returncode == 0)
     time.sleep(5)
     [row] = [row for row in until("a list", lambda: listed(mesh)) if row["name"] == f"run{nth}.mgf" and not row["retired"]]
