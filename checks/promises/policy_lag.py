@@ -22,7 +22,8 @@ def arrivals(h, change):
     """From when each node surely has the change, if any has it."""
     nodes = h.labs[change["lab"]]
     if change["status"] in (200, 202):
-        unreached = {h.layout["peer_at"][address] for address in change["body"].get("unreached_nodes", ())}
+        # A peer goes by its address. A key that has dialled the node, and that its `peers` leave out, goes by its name.
+        unreached = nodes & {h.layout["peer_at"].get(it, it) for it in change["body"].get("unreached_nodes", ())}
     else:
         unreached = nodes - {change["node"]}
     has_it = {node: NEVER if node in unreached else change["got"] for node in nodes}
