@@ -84,7 +84,8 @@ def play(scratch):
 
 
 outcomes = []
-while len(outcomes) < (1 if IS_CONTROL else TRIES) and True not in outcomes:
+# If an aggregator notices the restore, new numbers wait 5 s, and that try has no verdict. So further tries follow until one has.
+while len(outcomes) < (1 if IS_CONTROL else TRIES if False in outcomes else 3 * TRIES) and True not in outcomes:
     with tempfile.TemporaryDirectory() as folder:
         outcomes.append(play(Path(folder)))
 if set(outcomes) == {None}:
