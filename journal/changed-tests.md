@@ -970,3 +970,4 @@ These follow [the rule for changes](named-and-seen.md). Nobody else has checked 
 | `test_the_results_that_a_release_has_saved_can_be_merged` | The two rows of `absent` must be `not_searchable`, and all else is as 0.5.0 wrote it | They rested on a holding without a form, which was TR6. No second reader yet |
 | The model of logins, and `a_revocation_names_whom_it_may_have_missed` | The model takes another address only with `--replace`, knows the addresses of logins, and refuses more second names. The scene requires that a sheet with a revoked person's address is refused, and lists it after `--email` | They expected what TG1 to TG4 and TG6 report. Stricter. No second reader yet |
 | `replacement_loses_the_context` | It names the deposit's number, since a bare `--replace` is refused if its lab was down when it began (TS3) | The same scene and assertions. No second reader yet |
+| `a_handover_in_a_lab_of_three_waits_for_both_other_nodes` | It names the peers' keys, where it gave their count. A further node checks in too, and must not stand in for the silent one | Stricter. No second reader yet |

@@ -17,6 +17,11 @@ One rule would end them all: the directory lists the keys that may speak for a l
 
 A lab's node may now ask the directory for its cursor, to compare its peers' check-ins with. Replicas of 0.5.0 refuse that, so beside them such a handover waits for the operator.
 
+## What the first guards got wrong
+
+A tester of these fixes found four faults in them. The wait for peers counted check-ins, so a further node stood in for a silent one (TT3), and an address whose node had no key yet was awaited for ever (TT7). It now waits for named keys.
+A peer's name was taken only from its answer, which a node that holds changes never gives, so three nodes with new addresses waited for each other (TT5). And a caller that 0.5.0 had saved passed for one that had never answered (TT4).
+
 ## What is left
 
-OP1 needs a node to know how many peers each of the others lists. In OP2 and FE1 the node that confirms has never met the one that vouches. JN15 is a clone.
+OP1 needs a node to know how many peers each of the others lists. In OP2 and FE1 the node that confirms has never met the one that vouches. JN15 is a clone. In TT6 two dropped nodes are each other's second copy.

@@ -138,6 +138,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TL6 | [Three gzipped uploads hold every parser, and another curator waits](TL6-gzipped-uploads-hold-every-parser.md) |
 | TS7 | [A late adoption without a body publishes a file that was set aside after it was sent](TS7-late-adoption-takes-a-later-file.md) |
 | UP1 | [A replacement that was repeated under 0.5.0 makes the next plain one get 428](UP1-repeat-under-050-passes-for-a-keeping.md) |
+| TT6 | [Two dropped nodes confirm changes together, which the remaining lab of two misses](TT6-two-dropped-nodes-confirm-together.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
@@ -1003,6 +1004,12 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TS5 | [A plain `revive=N` of a replaced deposit outlasts the withdrawal of its run](TS5-revival-outlasts-a-replaced-runs-withdrawal.md) |
 | TS6 | [After a restore, a repeated `withdraw DIGEST` erases the only copy of a revival that has a receipt](TS6-repeated-withdrawal-erases-a-set-aside-revival.md) |
 | TS8 | [`lab settle --adopt --revive N` that waits for its lab outlasts a confirmed withdrawal](TS8-waiting-adoption-outlasts-a-withdrawal.md) |
+| TT1 | [If the tiers or the replicas restart after a restore, an early upload still gets another receipt's number](TT1-restart-skips-the-wait-for-new-numbers.md) |
+| TT2 | [At level 18 a revival does not wait after a restore, and gets another receipt's number](TT2-early-revival-takes-a-receipts-number.md) |
+| TT3 | [A further node ends a handover in a silent peer's place, so `complete` answers show a removed disease](TT3-further-node-ends-a-handover.md) |
+| TT4 | [An unstarted peer still lifts the hold for a dropped node that was last heard under 0.5.0](TT4-upgraded-node-forgets-a-dropped-peer.md) |
+| TT5 | [A lab of three whose nodes all get new addresses confirms nothing, and `status` names the wrong step](TT5-new-addresses-stop-a-lab-of-three.md) |
+| TT7 | [A revoked node holds up a lab of three until its successor runs, and `status` does not say so](TT7-revoked-node-holds-up-a-lab-unnamed.md) |
 | U1, U2, K7, K8 | [`lab watch` revived a withdrawn run, or sent a declined one](U1-watch-revives-a-withdrawn-run.md) |
 | U3, U12 | [Clients stayed at a gateway that was cut off, or on dead connections](U3-clients-do-not-fail-over.md) |
 | U4, W6 | [A run kept the matches of a deposit that was withdrawn meanwhile](U4-run-keeps-stale-matches.md) |

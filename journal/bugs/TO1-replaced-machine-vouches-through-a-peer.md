@@ -20,7 +20,7 @@ Found in 0.5.0 by the tester of the operator's tools.
 
 ## Fix
 
-At a node with two peers or more, a handover and the hold for a dropped node end only once that many other nodes of the lab have checked in with the revocation. [Guards for a change of nodes](../guards-for-a-change-of-nodes.md) has the reasons.
+At a node with two peers or more, a handover and the hold for a dropped node end only once the lab's other nodes have checked in with the revocation. At first they were only counted ([TT3](TT3-further-node-ends-a-handover.md)). [Guards for a change of nodes](../guards-for-a-change-of-nodes.md) has the reasons.
 
 ## Cost
 

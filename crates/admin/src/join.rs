@@ -26,8 +26,7 @@ pub struct Joined {
 impl Joined {
     /// Those that the node's [`Handover`] waits for, unless it is over or the operator ends it.
     pub async fn awaited_nodes(&self, is_stopped: bool) -> anyhow::Result<Option<Unconfirmed>> {
-        let NodeConfig { net: files, directory: replicas, role, .. } =
-            NodeConfig::load(&self.config)?;
+        let NodeConfig { net: files, directory: replicas, .. } = NodeConfig::load(&self.config)?;
         let handover = Handover::of_key(&files);
         if is_stopped {
             handover.end().context("cannot end the handover")?;
@@ -37,7 +36,7 @@ impl Joined {
         }
         let endpoint = Endpoint::new(&files)?;
         Hearing::new(&endpoint, &replicas).ask().await;
-        Ok(handover.review(&DirectoryClient::new(endpoint, replicas), peers_of(&role)).await)
+        Ok(handover.review(&DirectoryClient::new(endpoint, replicas)).await)
     }
 
     /// Erases the copy from which a `join` that was cut short would show the token again.

@@ -90,8 +90,12 @@ impl Standing {
         self.live.iter().filter(|key| key.name == node).map(|key| key.serial).collect()
     }
 
+    pub fn keys_beside(&self, node: &str) -> Vec<Identity> {
+        self.live.iter().filter(|key| key.name != node).cloned().collect()
+    }
+
     pub fn nodes_beside(&self, node: &str) -> Vec<String> {
-        let names = self.live.iter().map(|key| key.name.clone()).filter(|name| name != node);
+        let names = self.keys_beside(node).into_iter().map(|key| key.name);
         Vec::from_iter(BTreeSet::from_iter(names))
     }
 

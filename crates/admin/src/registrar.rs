@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use directory::{DirectoryClient, Era, Hearing, NewLab, Roster};
+use directory::{DirectoryClient, Era, Handover, Hearing, NewLab, Roster};
 use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest, WHERE_ARE_THE_REPLICAS};
 use net::{Authority, Endpoint, Identity, Role, Service, rpc};
 use spectra::LabId;
@@ -131,10 +131,13 @@ impl Registrar {
         let (peers, request) =
             peer_count::detach(request).context("the request names no count of peers")?;
         let (certificate, revoked_in) = self.redeem(guest, peers, request).await?;
-        let Some((era, has_other_nodes)) = revoked_in else { return Ok(certificate) };
-        // Only the new key can ask whether the node's peers have heard.
-        let to_ask = (has_other_nodes && peers > 1).then(Unconfirmed::new);
-        Ok(match self.await_revocation(guest, era).await.or(to_ask) {
+        let Some((era, others)) = revoked_in else { return Ok(certificate) };
+        let mut awaited = self.await_revocation(guest, era).await;
+        // Nodes with two peers or more vouch in pairs. Only the new key can ask whether they have heard.
+        if peers > 1 && !others.is_empty() {
+            awaited.get_or_insert_default().extend(others.iter().map(Handover::entry_for_peer));
+        }
+        Ok(match awaited {
             Some(nodes) => unconfirmed::attach(&nodes, &certificate),
             None => certificate,
         })
@@ -157,13 +160,13 @@ impl Registrar {
     }
 
     /// The certificate, and if it may follow a revoked key, the directory's era before the invitation was used
-    /// and whether the lab has other nodes.
+    /// and the keys of the lab's other nodes.
     async fn redeem(
         &self,
         guest: &Identity,
         peers: usize,
         request: &str,
-    ) -> anyhow::Result<(String, Option<(Era, bool)>)> {
+    ) -> anyhow::Result<(String, Option<(Era, Vec<Identity>)>)> {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         // The guest is sent the error, and the parser's would quote the file.
@@ -181,7 +184,7 @@ impl Registrar {
         let standing = self.folder.standing_of(&stub.terms.lab, &roster, &self.directory).await?;
         let follows_a_key = is_new_key || standing.has_revoked_key;
         let era = if follows_a_key { Some(self.directory.era().await?) } else { None };
-        let era = era.map(|era| (era, !standing.nodes_beside(&stub.terms.node).is_empty()));
+        let era = era.map(|era| (era, standing.keys_beside(&stub.terms.node)));
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok((earlier.certificate, era));

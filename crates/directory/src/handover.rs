@@ -8,7 +8,7 @@
 use std::io::{self, ErrorKind::NotFound};
 use std::path::PathBuf;
 
-use net::NetConfig;
+use net::{Identity, NetConfig};
 
 use crate::DirectoryClient;
 use crate::keepers::Awaited;
@@ -22,7 +22,12 @@ impl Handover {
         Handover { file: files.key.with_extension("handover") }
     }
 
-    /// With the nodes that the registrar has waited for in vain.
+    /// How the list names another node of the lab. No gateway's name has a slash.
+    pub fn entry_for_peer(Identity { name, serial, generation, .. }: &Identity) -> String {
+        format!("{name}/{serial}/{generation}")
+    }
+
+    /// With the nodes that the registrar has waited for in vain, and the [peers](Self::entry_for_peer).
     pub fn begin(&self, unconfirmed: &Awaited) -> net::Result<()> {
         let lines = String::from_iter(unconfirmed.iter().map(|name| format!("{name}\n")));
         net::replace_file(&self.file, &lines, 0o644)
@@ -45,9 +50,12 @@ impl Handover {
 
     /// Asks with the new key, and ends the handover if it can. Otherwise it returns the nodes that
     /// are awaited, or the registrar's list if the directory does not say.
-    pub async fn review(&self, directory: &DirectoryClient, peers: usize) -> Option<Awaited> {
+    pub async fn review(&self, directory: &DirectoryClient) -> Option<Awaited> {
         let unconfirmed = self.unconfirmed()?;
-        match directory.unaware_of_revocations(unconfirmed.clone(), peers).await {
+        let (own, mut gateways) = (directory.endpoint().identity(), unconfirmed.clone());
+        gateways.retain(|entry| peer_in(entry, own).is_none());
+        let peers = Vec::from_iter(unconfirmed.iter().filter_map(|entry| peer_in(entry, own)));
+        match directory.unaware_of_revocations(gateways, &peers).await {
             Ok(awaited) if awaited.is_empty() => {
                 if let Err(error) = self.end() {
                     tracing::warn!(file = ?self.file, %error, "cannot note that the handover is over");
@@ -59,9 +67,17 @@ impl Handover {
     }
 }
 
+fn peer_in(entry: &str, own: &Identity) -> Option<Identity> {
+    let (name, key) = entry.split_once('/')?;
+    let (serial, generation) = key.split_once('/')?;
+    let (serial, generation) = (serial.parse().ok()?, generation.parse().ok()?);
+    Some(Identity { name: name.to_owned(), serial, generation, ..own.clone() })
+}
+
 /// What an operator is told while a handover waits for these nodes.
 pub fn describe_handover(awaited: &Awaited) -> String {
-    let who = match Vec::from_iter(awaited.iter().map(String::as_str)).join(", ") {
+    let names = awaited.iter().filter_map(|entry| entry.split('/').next());
+    let who = match Vec::from_iter(names).join(", ") {
         names if names.is_empty() => "some gateways".to_owned(),
         names => names,
     };

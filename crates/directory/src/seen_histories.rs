@@ -72,9 +72,9 @@ impl SeenHistories {
 
     /// The `unplaced` labs are not judged, since a retirement of theirs is still being given back.
     pub async fn on_page(&self, page: &mut Delta, unplaced: BTreeSet<LabId>) -> Withheld {
-        let mut new = BTreeSet::new();
+        let (mut new, mut has_gone_back) = (BTreeSet::new(), false);
         self.0.send_if_modified(|Seen { witness, due }| {
-            witness.on_page(page);
+            has_gone_back = witness.on_page(page);
             if page.complete {
                 let before =
                     std::mem::replace(due, &BTreeSet::from_iter(witness.to_judge()) - &unplaced);
@@ -82,6 +82,9 @@ impl SeenHistories {
             }
             !(page.labs.is_empty() && page.revocations.is_empty() && new.is_empty())
         });
+        if has_gone_back {
+            tokio::spawn(report_restore(self.1.clone()));
+        }
         if !new.is_empty() {
             let are_judged = |seen: &Seen| !seen.witness.doubted().any(|lab| new.contains(&lab));
             let verdicts = async { _ = self.0.subscribe().wait_for(are_judged).await };
@@ -103,6 +106,14 @@ impl SeenHistories {
             unproven: witness.doubted().chain(unplaced).collect(),
             damaged: witness.damaged().collect(),
         }
+    }
+}
+
+/// New numbers wait for the gateways only after such a report. A cursor shows no restore once the gateway
+/// or the directory has restarted again.
+async fn report_restore(directory: DirectoryClient) {
+    while directory.report_loss().await.is_err_and(|error| error.is_transient()) {
+        sleep(PAUSE).await;
     }
 }
 

@@ -89,7 +89,9 @@ impl Witness {
     }
 
     /// A lab that is not confirmed must vouch for its counts, so it is pinned to what was seen.
-    pub fn on_page(&mut self, page: &mut Delta) {
+    /// Says whether such a lab has fewer deposits than that, which shows a restore.
+    pub fn on_page(&mut self, page: &mut Delta) -> bool {
+        let mut has_gone_back = false;
         self.era = Some(page.cursor.era);
         let accepted = Loss::among(&page.revocations).filter(|it| it.1 == LossMark::Accepted);
         self.accepted_since.extend(accepted.map(|it| it.0).filter(|it| !self.losses.is_closed(it)));
@@ -104,6 +106,9 @@ impl Witness {
                 self.doubts.remove(&lab.id);
             } else if !lab.is_confirmed {
                 if let Some(longest) = doubts.histories.last() {
+                    let is_it = |loss: &Loss| loss.includes(lab.id, Sighting::Deposits(*longest));
+                    let is_given_up = lab.revoked || self.accepted_since.iter().any(is_it);
+                    has_gone_back |= lab.deposits < longest.deposits && !is_given_up;
                     (lab.deposits, lab.history) = (longest.deposits, *longest);
                 }
                 let mut removals = doubts.removals.clone();
@@ -114,6 +119,7 @@ impl Witness {
         for lab in page.labs.iter().filter(|lab| !self.doubts.contains_key(&lab.id)) {
             self.unjudged.remove(&lab.id);
         }
+        has_gone_back
     }
 
     /// What was given up makes way for what the lab has had since, as if the directory had been read and

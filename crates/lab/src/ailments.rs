@@ -39,9 +39,13 @@ pub fn ailments(lab: &Lab) -> Vec<Ailment> {
     let hangs = storage.watch.check().err();
     let all = [
         report.has_left.then(|| Ailment::new(Cause::Left, Refusal::Left)),
-        // While no peer answers, one that seems dropped may only have a new address.
+        // A node that cannot catch up needs its peer first, which may only have a new address.
         reason_to_hold_changes(&lab.driver)
-            .filter(|_| !status.lacks_peer || storage.old_machines.open_handover().is_some())
+            .filter(|_| {
+                !status.lacks_peer
+                    || status.health == Health::Sound
+                    || storage.old_machines.open_handover().is_some()
+            })
             .map(|text| Ailment::new(Cause::Handover, text)),
         hangs.map(|_| Ailment::new(Cause::DiskHangs, "its disk hangs, and so it refuses deposits")),
         report.cannot_erase.as_ref().map(|reason| {

@@ -102,8 +102,7 @@ pub async fn run(
     );
     directory::founding::era_of(endpoint.config()).inspect(|era| driver.send(Event::Founded(*era)));
     let (disk, asking) = (storage.clone(), directory.clone());
-    let count = config.peers.len();
-    tokio::spawn(async move { disk.old_machines.see_handover_through(&asking, count).await });
+    tokio::spawn(async move { disk.old_machines.see_handover_through(&asking).await });
     tokio::spawn(unlisted_nodes::review_callers_forever(driver.clone(), directory.clone()));
     let board = NoticeBoard::new(endpoint.clone());
     if let Some(listener) = peer_listener {

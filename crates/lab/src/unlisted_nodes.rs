@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use directory::DirectoryClient;
+use net::Identity;
 
 use crate::driver::Driver;
 use crate::storage::old_machines::{Caller, REVIEW_EVERY};
@@ -19,12 +20,15 @@ pub fn beyond_peers(driver: &Driver, mut others: Vec<String>) -> Vec<String> {
 
 /// The nodes that have dialled this one, and that its `peers` leave out.
 pub fn unlisted_callers(driver: &Driver) -> Vec<Caller> {
-    let callers = driver.storage().old_machines.callers().into_values();
-    unlisted_among(
-        callers.collect(),
-        &peer_addresses(driver),
-        driver.query(|it| it.names_at_peers()),
-    )
+    let callers = Vec::from_iter(driver.storage().old_machines.callers().into_values());
+    let mut names = driver.query(|it| it.names_at_peers());
+    // A peer that holds changes itself answers nobody, but it shows its key. A later key of the same
+    // name may be another machine's.
+    for (name, peer) in names.iter_mut().zip(driver.peers().iter()).filter(|it| it.0.is_none()) {
+        let shown = peer.shown_key().filter(|key| callers.iter().any(|it| it.key == *key));
+        *name = shown.map(|key| key.name);
+    }
+    unlisted_among(callers, &peer_addresses(driver), names)
 }
 
 /// A silent address stands for the caller that last answered there. Only one that has never answered
@@ -35,13 +39,20 @@ fn unlisted_among(
     mut names: Vec<Option<String>>,
 ) -> Vec<Caller> {
     callers.retain(|it| !names.contains(&Some(it.key.name.clone())));
-    for (name, address) in names.iter_mut().zip(peers).filter(|it| it.0.is_none()) {
-        let place = callers.iter().position(|it| it.address.as_ref() == Some(address));
-        *name = place.map(|it| callers.remove(it).key.name);
+    let was_at: fn(&Caller, &String) -> bool = |it, address| it.address.as_ref() == Some(address);
+    // 0.5.0 saved only the list that had the caller's address.
+    let may_have_been_at =
+        |it: &Caller, address: &String| it.address.is_none() && it.listed_among.contains(address);
+    for fits in [was_at, may_have_been_at] {
+        for (name, address) in names.iter_mut().zip(peers).filter(|it| it.0.is_none()) {
+            let place = callers.iter().position(|it| fits(it, address));
+            *name = place.map(|it| callers.remove(it).key.name);
+        }
     }
+    let has_answered = |it: &Caller| it.address.is_some() || !it.listed_among.is_empty();
     let unknown = names.iter().filter(|it| it.is_none()).count();
-    if callers.iter().filter(|it| it.address.is_none()).count() <= unknown {
-        callers.retain(|it| it.address.is_some());
+    if callers.iter().filter(|it| !has_answered(it)).count() <= unknown {
+        callers.retain(has_answered);
     }
     callers
 }
@@ -78,8 +89,8 @@ pub fn reason_to_hold_changes(driver: &Driver) -> Option<String> {
     (!names.is_empty()).then(|| {
         format!(
             "this node's `peers` leave out {names}, which may still answer for the lab, so it confirms \
-             no change. Add that node to `peers`, or stop it and run `spectramesh lab settle \
-             --old-machine-is-stopped`"
+             no change. Start that node at an address in `peers`, or stop it and run `spectramesh lab \
+             settle --old-machine-is-stopped`"
         )
     })
 }
@@ -90,6 +101,12 @@ fn could_vouch_without_a_change(peers_then: &[String], peers_now: &[String]) -> 
     let has_only_shrunk =
         peers_now.len() < peers_then.len() && peers_now.iter().all(|it| peers_then.contains(it));
     !peers_then.is_empty() && (peers_now.is_empty() || !has_only_shrunk)
+}
+
+/// The nodes with which a dropped one may vouch as a pair. One that has never dialled is not waited for.
+fn partners(driver: &Driver) -> Vec<Identity> {
+    let callers = driver.storage().old_machines.callers().into_values();
+    if driver.peers().len() > 1 { callers.map(|it| it.key).collect() } else { Vec::new() }
 }
 
 /// Notes which callers are listed, and forgets each unlisted one once all that could count on it have shut it out.
@@ -103,7 +120,8 @@ pub async fn review_callers_forever(driver: Arc<Driver>, directory: DirectoryCli
         let mut revoked = unlisted_callers(&driver);
         revoked.retain(|caller| directory.endpoint().has_shut_out(&caller.key));
         if !revoked.is_empty()
-            && let Ok(awaited) = directory.unaware_of_revocations([].into(), peers.len()).await
+            && let Ok(awaited) =
+                directory.unaware_of_revocations([].into(), &partners(&driver)).await
             && awaited.is_empty()
         {
             driver.storage().blocking(move |disk| disk.old_machines.forget_callers(&revoked)).await;
@@ -147,5 +165,14 @@ mod tests {
         assert_eq!(unlisted(&[b, new], &[("1", None)]), "n");
         assert_eq!(unlisted(&[b, new], &[("1", None), ("3", None)]), "");
         assert_eq!(unlisted(&[b, c], &[("3", Some("b")), ("2", None)]), "");
+    }
+
+    #[test]
+    fn a_caller_that_an_earlier_release_saved_is_excused_only_by_an_address_of_that_time() {
+        let key = Identity::lab("b", spectra::LabId(0), "hill");
+        let caller = Caller { key, listed_among: vec!["1".into()], address: None };
+        let count =
+            |peer: &str| unlisted_among(vec![caller.clone()], &[peer.into()], vec![None]).len();
+        assert_eq!(["1", "2"].map(count), [0, 1]);
     }
 }

@@ -14,6 +14,66 @@ fn drop_from_peers(lab: &mut Lab, node: &str, other: &str) {
     lab.reboot(node, |_| fs::write(path, config.to_string()).unwrap());
 }
 
+/// For a stopped `node`: wherever its file has the `old` address, it gets the `new` one.
+fn readdress(lab: &Lab, node: &str, old: &str, new: &str) {
+    let path = lab.mesh.folder.config(node);
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace(&format!("\"{old}\""), &format!("\"{new}\""))).unwrap();
+}
+
+fn address_of(lab: &Lab, node: &str) -> String {
+    let text = fs::read_to_string(lab.mesh.folder.config(node)).unwrap();
+    text.parse::<toml::Table>().unwrap()["role"]["lab"]["peer_listen"].as_str().unwrap().to_owned()
+}
+
+/// Each of its nodes has saved the addresses of both others.
+async fn acquainted_lab() -> Lab {
+    let lab = Lab::of_nodes(3).await;
+    assert_eq!(lab.curator(LAB).deposit(1).await, 1);
+    for node in NODES {
+        eventually(async || {
+            let text = fs::read_to_string(lab.data(node).join("peers.json")).unwrap_or_default();
+            if text.matches(r#""address":""#).count() == 2 { Ok(()) } else { Err(text) }
+        })
+        .await;
+    }
+    lab
+}
+
+#[tokio::test]
+async fn a_lab_whose_nodes_all_get_new_addresses_goes_on() {
+    let mut lab = acquainted_lab().await;
+    NODES.iter().for_each(|node| lab.mesh.kill(node));
+    // A leading zero makes another address of a port that is the lab's own, and so is free.
+    for old in NODES.map(|node| address_of(&lab, node)) {
+        NODES.iter().for_each(|node| readdress(&lab, node, &old, &old.replace(':', ":0")));
+    }
+    NODES.iter().for_each(|node| lab.mesh.restart(node).unwrap());
+    assert_eq!(lab.curator(LAB).deposit(2).await, 2);
+}
+
+#[tokio::test]
+async fn two_nodes_go_on_before_the_successor_of_a_revoked_one_has_joined() {
+    let ([a, b, c], mut lab) = (NODES, acquainted_lab().await);
+    let old = address_of(&lab, c);
+    NODES.iter().for_each(|node| lab.mesh.kill(node));
+    for node in [a, b] {
+        readdress(&lab, node, &old, &old.replace(':', ":0"));
+        lab.mesh.restart(node).unwrap();
+    }
+    let curator = lab.curator(a);
+    // By then it knows that no peer answers.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    eventually(async || match curator.get("/healthz").await {
+        Ok(reply) if String::from_utf8_lossy(&reply.body).contains("leave out") => Ok(()),
+        _ => Err("/healthz does not name the dropped node".to_owned()),
+    })
+    .await;
+    assert!(curator.is_refused(2).await.contains("`peers`"));
+    lab.mesh.directory().unwrap().revoke_name(c, 1, Vec::new()).await.unwrap();
+    assert_eq!(lab.curator(a).deposit(2).await, 2);
+}
+
 #[tokio::test]
 async fn a_dropped_node_finds_no_second_copy_and_the_other_two_go_on() {
     let ([a, b, c], mut lab) = (NODES, Lab::of_nodes(3).await);

@@ -86,30 +86,27 @@ impl DirectoryClient {
     }
 
     /// Those through which a revoked machine of the certificate's lab may still answer: the
-    /// [gateways](Self::gateways_lacking_revocations), and the node's `peers` if they vouch in pairs.
+    /// [gateways](Self::gateways_lacking_revocations), and those of its `peers` that are not revoked too.
     pub async fn unaware_of_revocations(
         &self,
         named: Awaited,
-        peers: usize,
+        peers: &[Identity],
     ) -> Result<Awaited, DirectoryError> {
         let gateways = self.gateways_lacking_revocations(named).await?;
-        if peers < 2 || !gateways.is_empty() {
+        let live = peers.iter().filter(|key| !self.endpoint().has_shut_out(key));
+        let mut silent = Awaited::from_iter(live.map(|key| key.name.clone()));
+        if silent.is_empty() || !gateways.is_empty() {
             return Ok(gateways);
         }
-        let (latest, began, own) =
-            (self.cursor().await?, Instant::now(), self.endpoint().identity());
+        let (latest, began) = (self.cursor().await?, Instant::now());
         loop {
-            let mut others = self.own_lab().await?.check_ins;
-            others.retain(|seen| seen.node.role == Role::Lab && seen.node.name != own.name);
-            let aware = others.extract_if(.., |seen| has_heard(seen, latest));
-            let aware = BTreeSet::from_iter(aware.map(|seen| seen.node.name));
-            if aware.len() >= peers {
-                return Ok(Awaited::new());
+            for seen in self.own_lab().await?.check_ins {
+                if seen.node.role == Role::Lab && has_heard(&seen, latest) {
+                    silent.remove(&seen.node.name);
+                }
             }
-            if began.elapsed() >= WAIT_FOR_A_LABS_NODES {
-                let silent = Awaited::from_iter(others.into_iter().map(|seen| seen.node.name));
-                let unknown = (aware.len() + silent.len() < peers).then(|| "a silent peer".into());
-                return Ok(silent.into_iter().chain(unknown).collect());
+            if silent.is_empty() || began.elapsed() >= WAIT_FOR_A_LABS_NODES {
+                return Ok(silent);
             }
             sleep(5 * LOOK_EVERY).await;
         }

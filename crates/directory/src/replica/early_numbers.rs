@@ -45,7 +45,7 @@ impl Core {
     ) -> Result<(), DirectoryError> {
         let is_early = || {
             let (judged, state) = (self.recent_cursors.judged(), &self.machine.read().state);
-            matches!(change, LabChange::Commit(..) | LabChange::RecordSince(..))
+            change.deposit_to_number().is_some()
                 && state.has_gone_back()
                 && !judged.is_some_and(|then| state.was_confirmed_by(lab, then))
         };

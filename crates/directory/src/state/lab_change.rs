@@ -72,6 +72,23 @@ pub enum LabChange {
     CommitProvided(RecordBasis, CommitCondition, Box<Proviso>, NewDeposit),
 }
 
+impl LabChange {
+    /// The deposit for which it asks the next number. No variant is left to a default, so that a new
+    /// one cannot pass the guards of numbers unnoticed.
+    pub(crate) fn deposit_to_number(&self) -> Option<&NewDeposit> {
+        use LabChange::*;
+        match self {
+            RecordSince(_, deposit) | Commit(.., deposit) | CommitProvided(.., deposit) => {
+                Some(deposit)
+            }
+            // Only old logs have these.
+            RecordAndPublish(_) | Record(_) | RecordAfter(..) => None,
+            RestoreAndPublish(_) | Name(_) | Withdraw(_) | Leave | Publish(_) | Restore(..)
+            | DropUnpublished | Settle(_) | Start | Bar(_) | TakeOver(..) => None,
+        }
+    }
+}
+
 impl Publication {
     /// The change that makes it after this restoration.
     pub fn with(self, restoration: Restoration) -> LabChange {

@@ -72,13 +72,7 @@ impl State {
     /// A number that a receipt may have goes to no other file, until its loss is accepted. Only the
     /// last of the lost files can be recognised, since a gateway keeps one hash of them all.
     pub fn refuse_lost_number(&self, id: LabId, change: &LabChange) -> Result<(), DirectoryError> {
-        let (
-            LabChange::RecordSince(_, deposit)
-            | LabChange::Commit(.., deposit)
-            | LabChange::CommitProvided(.., deposit),
-            Some(lab),
-        ) = (change, self.labs.get(&id))
-        else {
+        let (Some(deposit), Some(lab)) = (change.deposit_to_number(), self.labs.get(&id)) else {
             return Ok(());
         };
         let losses = Losses::from_iter(self.losses_of(id));

@@ -509,21 +509,19 @@ async fn a_notice_tells_a_keeper_the_name_of_a_researcher_and_no_lab() {
 #[tokio::test]
 async fn a_handover_in_a_lab_of_three_waits_for_both_other_nodes() {
     let mesh = Mesh::start(1, Duration::ZERO).await;
-    let node = |name, generation| {
-        mesh.cluster
-            .client(&Identity { generation, ..Identity::lab(name, spectra::LabId(0), "lab-0") })
-    };
+    let key = |name, serial| Identity { serial, ..Identity::lab(name, spectra::LabId(0), "lab-0") };
+    let keys = [key("a", 71), key("b", 72), key("c", 73), key("further", 74)];
     let hear = async |node: &DirectoryClient| {
         let check_in = |cursor| node.check_in(NodeStatus::default(), cursor, Duration::ZERO);
         let cursor = persist(|| check_in(Cursor::default())).await.cursor;
         persist(|| check_in(cursor)).await;
     };
-    let (new, b, c) = (node("a", 1), node("b", 0), node("c", 0));
+    let [new, b, c, further] = keys.each_ref().map(|key| mesh.cluster.client(key));
     let unaware = async |peers| persist(|| new.unaware_of_revocations([].into(), peers)).await;
-    hear(&b).await;
-    eventually_ok(async || unaware(1).await.is_empty()).await;
+    eventually_ok(async || unaware(&[]).await.is_empty()).await;
     hear(&c).await;
-    assert_eq!(Vec::from_iter(unaware(2).await), ["b"]);
+    hear(&further).await;
+    assert_eq!(Vec::from_iter(unaware(&keys[1..3]).await), ["b"]);
     hear(&b).await;
-    assert!(unaware(2).await.is_empty());
+    assert!(unaware(&keys[1..3]).await.is_empty());
 }

@@ -100,7 +100,7 @@ fn a_lab_that_awaits_its_verdict_stays_withheld_when_the_directory_restarts() {
 
 #[tokio::test]
 async fn after_a_restore_a_new_number_waits_for_what_the_gateways_have_seen() {
-    for is_lost in [true, false] {
+    for (is_lost, revives) in [(true, false), (false, false), (true, true)] {
         let cluster = Cluster::start(1, 1000).await;
         let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));
         record(&lab, 1).await;
@@ -113,11 +113,31 @@ async fn after_a_restore_a_new_number_waits_for_what_the_gateways_have_seen() {
             gateway.review_losses(&[Loss::suspected(LabId(0), seen)]).await.unwrap()
         };
         let early = persist(|| async {
-            match lab.record_deposit_since(RecordBasis::default(), deposit(9)).await {
+            let proviso = Proviso { open: vec![[0; 16]], compared: None };
+            let (basis, terms) = (RecordBasis::default(), (CommitCondition::default(), proviso));
+            let outcome = match revives {
+                true => lab.commit_deposit(basis, terms, deposit(9)).await,
+                false => lab.record_deposit_since(basis, deposit(9)).await,
+            };
+            match outcome {
                 Err(error) if error.to_string().contains("numbers up to 2") => Ok(None),
                 outcome => outcome.map(Some),
             }
         });
         assert_eq!(tokio::join!(early, report).0, (!is_lost).then_some(2));
     }
+}
+
+#[test]
+fn a_gateway_that_has_restarted_knows_a_restore_by_the_deposits_that_it_lacks() {
+    let mut state = state::State::default();
+    state.apply(Command::AddLabs(vec![new_lab(0)])).unwrap();
+    let has_gone_back = |count| {
+        let seen = [(LabId(0), history_of(1..=2))].into();
+        let mut page = state.changes_since(0, usize::MAX);
+        let lab = &mut page.labs[0];
+        (lab.is_confirmed, lab.deposits, lab.history) = (false, count, history_of(1..=count));
+        Witness::new((seen, Vec::new()), Losses::default()).on_page(&mut page)
+    };
+    assert_eq!([1, 2, 3].map(has_gone_back), [true, false, false]);
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
-use net::{Endpoint, Service};
+use net::{Endpoint, Identity, Service};
 use parking_lot::Mutex;
 use spectra::Provenance;
 use tokio::task::JoinHandle;
@@ -33,6 +33,7 @@ pub struct Peer {
     endpoint: Endpoint,
     storage: Arc<Storage>,
     idle: Mutex<Vec<PeerLink>>,
+    shown_key: Mutex<Option<Identity>>,
     /// Those that are under way. A second copy of a file would only take bandwidth from the first.
     offers: Mutex<HashMap<Digest, Offer>>,
     /// A fetch that the peer has not begun to answer. The next try goes on waiting for the same
@@ -57,12 +58,18 @@ impl Peer {
             endpoint,
             storage,
             idle,
+            shown_key: Mutex::default(),
             offers,
             unanswered,
             merged_keys,
             failing_since,
             lacks_hashes,
         })
+    }
+
+    /// That of the latest connection to this address, even if no answer came on it.
+    pub fn shown_key(&self) -> Option<Identity> {
+        self.shown_key.lock().clone()
     }
 
     pub fn is_missing(&self) -> bool {
@@ -99,8 +106,9 @@ impl Peer {
         let connection = connection.map_err(|error| match error {
             net::NetError::Revoked(peer) => LinkError::Revoked(peer),
             other => LinkError::connection(other),
-        });
-        PeerLink::new(connection?, self.endpoint.identity())
+        })?;
+        *self.shown_key.lock() = Some(connection.peer().clone());
+        PeerLink::new(connection, self.endpoint.identity())
     }
 
     /// Only for a link whose last exchange was finished.

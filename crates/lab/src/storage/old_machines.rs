@@ -72,9 +72,9 @@ impl OldMachines {
     }
 
     /// Returns once the handover is over.
-    pub async fn see_handover_through(&self, directory: &DirectoryClient, peers: usize) {
+    pub async fn see_handover_through(&self, directory: &DirectoryClient) {
         while self.awaited.lock().is_some() {
-            let awaited = self.handover.review(directory, peers).await;
+            let awaited = self.handover.review(directory).await;
             let is_open = awaited.is_some();
             {
                 // The operator may have ended it meanwhile.

@@ -160,6 +160,8 @@ impl Heard {
 
     /// Each of the `named` that has never been heard counts too, unless its name is revoked.
     pub fn gateways_lacking(&self, mut named: Awaited, now: &Applied) -> Awaited {
+        // A node of 0.5.0 takes the peers in its handover's list for gateways.
+        named.retain(|name| !name.contains('/'));
         named.retain(|name| {
             now.state.ever_seated().chain(self.voices.keys()).all(|it| it.name != *name)
                 && !now.state.has_revoked_name(name)
