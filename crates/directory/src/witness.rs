@@ -53,6 +53,8 @@ pub struct Witness {
     /// They were doubted when the directory restarted again, and have not been confirmed since. The
     /// gateway may have seen two histories of such a lab, which could vouch for only one.
     unjudged: BTreeSet<LabId>,
+    /// They are not confirmed, and the directory has fewer of their deposits than were seen.
+    shortened: BTreeSet<LabId>,
     losses: Losses,
     /// The acceptances that it has first heard of after all the sightings that are in doubt.
     accepted_since: Vec<Loss>,
@@ -86,18 +88,20 @@ impl Witness {
             self.unjudged.extend(doubts.may_have_forked().then_some(lab));
         }
         self.confirmed.clear();
+        self.shortened.clear();
     }
 
     /// A lab that is not confirmed must vouch for its counts, so it is pinned to what was seen.
-    /// Says whether such a lab has fewer deposits than that, which shows a restore.
+    /// Says whether such a lab has fewer deposits than that, which shows a restore, once in each era.
     pub fn on_page(&mut self, page: &mut Delta) -> bool {
-        let mut has_gone_back = false;
-        self.era = Some(page.cursor.era);
+        let is_same_era = self.era.replace(page.cursor.era) == Some(page.cursor.era);
+        let was_known = is_same_era && !self.shortened.is_empty();
         let accepted = Loss::among(&page.revocations).filter(|it| it.1 == LossMark::Accepted);
         self.accepted_since.extend(accepted.map(|it| it.0).filter(|it| !self.losses.is_closed(it)));
         self.losses.extend(Loss::among(&page.revocations));
         for lab in &mut page.labs {
             self.note(lab);
+            self.shortened.remove(&lab.id);
             let Some(doubts) = self.doubts.get_mut(&lab.id) else { continue };
             let shown = &self.latest[&lab.id];
             doubts.histories.retain(|it| it.deposits > 0 && !shown.histories.contains(it));
@@ -108,7 +112,9 @@ impl Witness {
                 if let Some(longest) = doubts.histories.last() {
                     let is_it = |loss: &Loss| loss.includes(lab.id, Sighting::Deposits(*longest));
                     let is_given_up = lab.revoked || self.accepted_since.iter().any(is_it);
-                    has_gone_back |= lab.deposits < longest.deposits && !is_given_up;
+                    if lab.deposits < longest.deposits && !is_given_up {
+                        self.shortened.insert(lab.id);
+                    }
                     (lab.deposits, lab.history) = (longest.deposits, *longest);
                 }
                 let mut removals = doubts.removals.clone();
@@ -119,7 +125,7 @@ impl Witness {
         for lab in page.labs.iter().filter(|lab| !self.doubts.contains_key(&lab.id)) {
             self.unjudged.remove(&lab.id);
         }
-        has_gone_back
+        !was_known && !self.shortened.is_empty()
     }
 
     /// What was given up makes way for what the lab has had since, as if the directory had been read and

@@ -137,7 +137,13 @@ fn a_gateway_that_has_restarted_knows_a_restore_by_the_deposits_that_it_lacks() 
         let mut page = state.changes_since(0, usize::MAX);
         let lab = &mut page.labs[0];
         (lab.is_confirmed, lab.deposits, lab.history) = (false, count, history_of(1..=count));
-        Witness::new((seen, Vec::new()), Losses::default()).on_page(&mut page)
+        let mut witness = Witness::new((seen, Vec::new()), Losses::default());
+        let at_first = witness.on_page(&mut page);
+        page.labs.clear();
+        assert!(!witness.on_page(&mut page));
+        page.cursor.era = Era::fresh();
+        assert_eq!(witness.on_page(&mut page), at_first, "a new era has forgotten the report");
+        at_first
     };
     assert_eq!([1, 2, 3].map(has_gone_back), [true, false, false]);
 }
