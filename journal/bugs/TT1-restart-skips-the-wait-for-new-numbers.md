@@ -15,7 +15,7 @@ Found in 3c88e3ac by the tester of the fixes of tips and handovers. It is what t
 
 ## Fix
 
-A gateway reports a restore whenever a lab that is not confirmed has fewer deposits than the gateway remembers (`Witness::on_page`). So the wait holds in every era, and after the gateway's own start. Waiting in every era that follows a restart was not chosen, since it would delay each lab's first deposit after a power cut.
+A gateway reports a restore whenever a lab that is not confirmed has fewer deposits than the gateway remembers (`Witness::on_page`). It does so after its own start, and again in each era. A first try looked only at the labs of a page, and failed the scene `directory`, since a restart changes nothing of a lab that is not confirmed. Waiting in every era that follows a restart was not chosen, since it would delay each lab's first deposit after a power cut.
 
 ## Cost
 
