@@ -137,8 +137,8 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | TH6 | [A plain upload doubles live scans with no warning, at a node whose tables lack that deposit](TH6-receipt-is-silent-about-what-it-could-not-compare.md) |
 | TL6 | [Three gzipped uploads hold every parser, and another curator waits](TL6-gzipped-uploads-hold-every-parser.md) |
 | TS7 | [A late adoption without a body publishes a file that was set aside after it was sent](TS7-late-adoption-takes-a-later-file.md) |
-| UP1 | [A replacement that was repeated under 0.5.0 makes the next plain one get 428](UP1-repeat-under-050-passes-for-a-keeping.md) |
 | TT6 | [Two dropped nodes confirm changes together, which the remaining lab of two misses](TT6-two-dropped-nodes-confirm-together.md) |
+| UP1 | [A replacement that was repeated under 0.5.0 makes the next plain one get 428](UP1-repeat-under-050-passes-for-a-keeping.md) |
 | US8 | [A scan is no longer seen once it has its label](US8-labelled-scan-is-no-longer-seen.md) |
 | US11 | [A corrected dataset leaves the wrong accession in every USI](US11-usi-outlasts-a-corrected-dataset.md) |
 | US12 | [A sighting cannot be traced once its run is labelled](US12-sighting-cannot-be-traced-after-labels.md) |
