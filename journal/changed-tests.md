@@ -917,41 +917,56 @@ The reader wrote none of the product. Each old test was compared with those of 5
 
 | Test | Change | Verdict |
 |---|---|---|
-| The runner's tests of the known issues | The README's list and the journal's index are now written, so the tests write them and then change one thing | They check the same disagreements, and what is written. No second reader yet |
-| `run_cases.py` | The probes of FI1 to FI11 import it, so its last lines run only when it is the program | The same cases and verdicts. No second reader yet |
-| The lab simulation's `drop_lost_promises` | A disk counts as the holder of a receipt or a withdrawal only if it got that after the directory last gave the number, or last searched the file | **Eased.** It went by digest, so an abandoned disk with another reading counted as the holder of a later promise. No second reader yet |
-| Its `is_spared` and `note_reported_revival` | They take a lost disk and a restore for two histories, where they asked for a lost promise | **Eased.** A history without a receipt left that count at 0, so a lab that was rightly `damaged` failed. No second reader yet |
-| Its operator, in `accept_losses` | It adopts no files if one is of a withdrawn run | **Eased.** The real API asks for `--revive` there. No second reader yet |
-| Its operator, in `does_directory_keep_more`, and its administrator | The operator also knows the readings of replaced runs' receipts. The administrator is refused as by the real leader (SU3) | They follow the product. No check changed. No second reader yet |
-| Its checks of readings and of contexts | A lab at rest must search the reading of each standing receipt, and a lost context is promised again once it is corrected | Stricter. No second reader yet |
-| `a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_new_digest` (TC1) | The first digest now gets 409 and leaves the revival, whose own digest then withdraws it | The old one required the bug. The last assertion is the same. No second reader yet |
-| `the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is_not` | It no longer demands that plain uploads leave no `hashes/`, since their receipts need that (JN13). A new test demands it of generated deposits | Narrower, by design. No second reader yet |
-| `a_run_whose_hashes_are_gone_is_asked_about_until_it_is_shown_or_waived` | A library passed although hashes were lost. It must now be asked, and pass with `new=true` (TO5) | Stricter. No second reader yet |
-| The unit tests of spectrum hashes | They use the streaming interface. The tables may take 32 bytes a spectrum in place of 22, for the fine hash | The same verdicts, and the three old hashes keep their values. No second reader yet |
+| The runner's tests of the known issues | The README's list and the journal's index are now written, so the tests write them and then change one thing | They check the same disagreements, and what is written |
+| `run_cases.py` | The probes of FI1 to FI11 import it, so its last lines run only when it is the program | The same cases and verdicts |
+| The lab simulation's `drop_lost_promises` | A disk counts as the holder of a receipt or a withdrawal only if it got that after the directory last gave the number, or last searched the file | **Eased.** It went by digest, so an abandoned disk with another reading counted as the holder of a later promise |
+| Its `is_spared` and `note_reported_revival` | They take a lost disk and a restore for two histories, where they asked for a lost promise | **Eased.** A history without a receipt left that count at 0, so a lab that was rightly `damaged` failed |
+| Its operator, in `accept_losses` | It adopts no files if one is of a withdrawn run | **Eased.** The real API asks for `--revive` there |
+| Its operator, in `does_directory_keep_more`, and its administrator | The operator also knows the readings of replaced runs' receipts. The administrator is refused as by the real leader (SU3) | They follow the product. No check changed |
+| Its checks of readings and of contexts | A lab at rest must search the reading of each standing receipt, and a lost context is promised again once it is corrected | Stricter |
+| `a_replacement_can_be_undone_and_a_revived_file_is_withdrawn_by_its_new_digest` (TC1) | The first digest now gets 409 and leaves the revival, whose own digest then withdraws it | The old one required the bug. The last assertion is the same |
+| `the_command_is_asked_about_any_scan_of_a_live_deposit_and_plain_http_is_not` | It no longer demands that plain uploads leave no `hashes/`, since their receipts need that (JN13). A new test demands it of generated deposits | Narrower, by design |
+| `a_run_whose_hashes_are_gone_is_asked_about_until_it_is_shown_or_waived` | A library passed although hashes were lost. It must now be asked, and pass with `new=true` (TO5) | Stricter |
+| The unit tests of spectrum hashes | They use the streaming interface. The tables may take 32 bytes a spectrum in place of 22, for the fine hash | The same verdicts, and the three old hashes keep their values |
 | The curators of the promise check, `chaos` and `bench mesh` | A lab that loses its disk between a withdrawal and the saving of its hashes now asks about every file (TO5). The first answers that doubt with `new=true` only at a lone node to which a fault has given an old or empty disk, and records it. The others send `new=true` only when they revive a file | It answers no question about a shared scan. The files are unchanged. The tester of the fixes of copies found the first form too wide, since it answered at any lone node and would have hidden TH2. The narrower one has no second reader yet |
-| `blib_loses_its_write_ahead_log` | Its writer moved to a kit, which the probe of M6 shares | The same scene. No second reader yet |
-| `test_study.py` | Its runs with a FASTA file get `--look-up-proteins`, as section 11 of the contract asks. A merge without a look-up now lists every protein, so that test checks their reason | The same states. No second reader yet |
-| Two tests of `test_sightings.py` | One of their three spectra has too few peaks. They wanted "no covered lab has seen it" and no warning for it, which is US10. They now want the new words, once | No other warning is allowed. No second reader yet |
-| The example `error_rates` | It gave an empty background to switch `no_background` off. It now gives the samples' other peptides | The same proteins and counts. No second reader yet |
-| The simulation's `answers.rs` (four scenes), `set_aside.rs` (one), `two_histories.rs` (`expect_dispute` and three scenes) and `lost_replacements.rs` (one) | A file that has lost its number is set aside, and the scene asks for its adoption (W572, section 11 of the contract) | The same files must be searched in the end. One scene no longer fixes the adopted file's number, and two require the files to stay aside. No second reader yet |
-| The simulation's operator | After a settlement it adopts the receipts' files that are set aside, as `lab settle` now says | The check that a settlement drops no receipt is the same. No second reader yet |
-| `displaced_file_revives_a_run`, `superseding_drops_a_deposit_with_a_receipt`, `two_histories_dispute_a_number`, `displaced_library_is_searched_beside_its_copy` | They ask for the adoption that the node made by itself | The first now forbids every unasked adoption. The others keep their last assertions. No second reader yet |
+| `blib_loses_its_write_ahead_log` | Its writer moved to a kit, which the probe of M6 shares | The same scene |
+| `test_study.py` | Its runs with a FASTA file get `--look-up-proteins`, as section 11 of the contract asks. A merge without a look-up now lists every protein, so that test checks their reason | The same states |
+| Two tests of `test_sightings.py` | One of their three spectra has too few peaks. They wanted "no covered lab has seen it" and no warning for it, which is US10. They now want the new words, once | No other warning is allowed |
+| The example `error_rates` | It gave an empty background to switch `no_background` off. It now gives the samples' other peptides | The same proteins and counts |
+| The simulation's `answers.rs` (four scenes), `set_aside.rs` (one), `two_histories.rs` (`expect_dispute` and three scenes) and `lost_replacements.rs` (one) | A file that has lost its number is set aside, and the scene asks for its adoption (W572, section 11 of the contract) | The same files must be searched in the end. One scene no longer fixes the adopted file's number, and two require the files to stay aside |
+| The simulation's operator | After a settlement it adopts the receipts' files that are set aside, as `lab settle` now says | The check that a settlement drops no receipt is the same |
+| `displaced_file_revives_a_run`, `superseding_drops_a_deposit_with_a_receipt`, `two_histories_dispute_a_number`, `displaced_library_is_searched_beside_its_copy` | They ask for the adoption that the node made by itself | The first now forbids every unasked adoption. The others keep their last assertions |
 | `a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late` | Replaced by `a_response_that_has_been_begun_is_finished`, since no answer is cut now (D5). The test of one write now blocks the server while it reads, and that of `caller.rs` checks only the start | The opposite rule. What it leaves is GA1. The tester of these fixes found the tests of `net` as strict or soundly eased |
 | The tests of `gateway/deadline.rs` | An answer beyond its socket is now refused with any deadline, so one assertion is reversed, and one test times the longest answer that is allowed. The test of 930 and 975 ms has no round trip now, and a new one has the figures with one. The test of round trips counts from the last start of a short answer, since there is no last write | As strict, for the new rules. The tester of these fixes agrees, also for the test in `caller.rs`, `answer_is_cut_on_a_new_connection` and the testbed's tests |
 | The probes of slow links, and `slow_lab_makes_every_deadline_too_short` | Their controls needed an answer of over 1 MiB from a small socket. The first now has 60 spectra, and a refused batch must be answered whole at the size of `fits`. The other has `k` = 35 in place of 50 | The same verdicts, on answers that are still allowed. The tester of these fixes found `slow_lab…` soundly eased. **The probes of slow links hid a fault:** their full batch is always refused now, and lateness was unchecked. Each now also reads an answer that is begun, and the lateness is [GA3](bugs/GA3-slow-reader-gets-the-rest-late.md) |
 | `starved_gateway_misdates_requests` | Its scene counts as staged if answers come within 300 ms of the deadline, and no longer 150, since the margin now follows the lag | The same verdict. The wider margin could hide a misdated request, so a unit test checks the date. The tester of these fixes found it **weaker:** it can hardly show misdating any more, which is [GA7](bugs/GA7-probe-hardly-shows-misdating.md) |
 | `a_gateway_counts_waits_partial_answers_and_refusals_and_names_nobody` | Three waits may add up to a second more than the test's own clock shows. A request now counts from the start of even a short pause, and on busy cores the test failed by that | **Weaker** by that second. The tester of these fixes found that sound but generous |
 | The promise check's rule for late answers (TIM-1) | A late 200 fails the short check too, unless its connection ended or a core stood still (JN52) | The tester of these fixes found **both excuses too wide,** which is [GA6](bugs/GA6-promise-check-excuses-late-answers.md) |
-| `an_answer_is_not_begun_after_its_deadline_less_its_way` | Its caller is made by a helper, which the test of TL4 shares | The same values and assertion. No second reader yet |
-| `a_name_follows_the_account_and_never_the_address`, `only_the_list_or_the_claim_admits` (AS2) | An owner with another name's listed address is now refused, which a new test demands | The old one required the bug. No second reader yet |
-| `test_a_revoked_person_cannot_log_in_again_even_after_a_restore` (LG1) | A token by hand no longer lets the account log in. It must be refused, and get in once it is listed | Stricter. No second reader yet |
-| The probes of OP5, OP12 and OP14 | Their setup revokes the harness's researcher with `--email`, since that now exits with 3 otherwise (JN25). That of OP14 repeats the commands from `admin log`, as its promise says, and not as typed | The same assertions. No second reader yet |
-| The probes of AS1 and AS8 | The first names the setting that stands for Google's issuer on loopback. The second runs `unbind-account --all`, where it tried `--replace` | The same assertions. No second reader yet |
-| `test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named`, and the restore test | A claim is refused with the name of its address, which the directory now knows. The sync exits with 3 for the researchers of `up`, who have no address | The same refusals, and the warning is checked. No second reader yet |
-| The probe of Q13 | The contract now charges by bins. It demands a charge for each window that touches the bin, and none for the others | **Weaker** for windows between the bin's edge and the precursor, by decision. No second reader yet |
-| `only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so` (JN24) | Its uploads ask with `--keep-usi`, and a further one that does not must show no USI | Stricter. No second reader yet |
+| `an_answer_is_not_begun_after_its_deadline_less_its_way` | Its caller is made by a helper, which the test of TL4 shares | The same values and assertion |
+| `a_name_follows_the_account_and_never_the_address`, `only_the_list_or_the_claim_admits` (AS2) | An owner with another name's listed address is now refused, which a new test demands | The old one required the bug |
+| `test_a_revoked_person_cannot_log_in_again_even_after_a_restore` (LG1) | A token by hand no longer lets the account log in. It must be refused, and get in once it is listed | Stricter |
+| The probes of OP5, OP12 and OP14 | Their setup revokes the harness's researcher with `--email`, since that now exits with 3 otherwise (JN25). That of OP14 repeats the commands from `admin log`, as its promise says, and not as typed | The same assertions |
+| The probes of AS1 and AS8 | The first names the setting that stands for Google's issuer on loopback. The second runs `unbind-account --all`, where it tried `--replace` | The same assertions |
+| `test_a_claim_gives_no_second_name_to_somebody_whom_a_sheet_has_named`, and the restore test | A claim is refused with the name of its address, which the directory now knows. The sync exits with 3 for the researchers of `up`, who have no address | The same refusals, and the warning is checked |
+| The probe of Q13 | The contract now charges by bins. It demands a charge for each window that touches the bin, and none for the others | **Weaker** for windows between the bin's edge and the precursor, by decision |
+| `only_a_public_usi_leaves_a_lab_and_none_if_the_curator_says_so` (JN24) | Its uploads ask with `--keep-usi`, and a further one that does not must show no USI | Stricter |
+| The directory's tests of levels and bars | They use levels 17 and 18, and both dropped levels | The same assertions |
+| The promise check, with `--upgrade-from` | It has no excuses for the last release, sends copies of withdrawn scans, and lacks REP-5. With `--mishaps`, an old binary must refill and no longer refuse, since level 18 has no format of the log | Stricter, but for the rule about a release that is refused now |
+| Five probes of meshes with nodes of 0.4.0, and the old invitation in `serving_mesh_at_a_dropped_level_is_refused` | Deleted. Three other probes take 0.5.0 as the old release. `index_of_040_is_built_again` stops the mesh and does not go back, and JN15's probe plays the clone | Such nodes are refused, which a probe shows. `an_invitation_that_0_3_0_wrote_is_refused_and_replaces_no_key` stays |
+| The simulation's receipts, and `a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one` | No receipt may come before its tip, and a full disk fails the tip too. The scene also fails a tip, and expects it to be written in the end, where it expected a mark. Its planted bug is now a confirmation without a tip | Stricter |
+| `a_dot_is_a_stop` | It is now `a_dot_is_refused_where_a_stop_and_a_gap_differ` | Reading a dot as a stop was TR2. FI8's probe is unchanged |
+| `test_the_results_that_a_release_has_saved_can_be_merged` | The two rows of `absent` must be `not_searchable`, and all else is as 0.5.0 wrote it | They rested on a holding without a form, which was TR6 |
+| The model of logins, and `a_revocation_names_whom_it_may_have_missed` | The model takes another address only with `--replace`, knows the addresses of logins, and refuses more second names. The scene requires that a sheet with a revoked person's address is refused, and lists it after `--email` | They expected what TG1 to TG4 and TG6 report. Stricter |
+| `replacement_loses_the_context` | It names the deposit's number, since a bare `--replace` is refused if its lab was down when it began (TS3) | The same scene and assertions |
+| `a_handover_in_a_lab_of_three_waits_for_both_other_nodes` | It names the peers' keys, where it gave their count. A further node checks in too, and must not stand in for the silent one | Stricter |
+| The probe of TC4 | Only the hashes' folder beside the policy is read-only, since a node that cannot write its tip takes no deposit | It still fails on 0.5.0, also with `lost` |
+| `hung_peer.rs` and `two_readings.rs` | Their drivers answer the saving of a tip, and the reading of names | The same assertions |
+| `test_an_answer_that_would_be_too_large_is_refused_and_the_package_halves_its_batch` | Its answer of 21 MB now fits, so it has 150 forms for 100, and expects the refusal with `fits` | The same case at the new limit |
+| The probe of Q1 | It is staged up to 18 times while no try has had a verdict, since JN10's wait spoils half of them | The same verdicts |
+| The promise check's `policy_lag.py` | It reads the names among `unreached_nodes`, which OP7 added, where it crashed | The same rule |
+| The harness's `back_up`, and the scene of `gateway_sleeps_through_an_acceptance` | The first tolerates a draft that vanishes. The second moved to a kit | The same steps |
 
-These follow [the rule for changes](named-and-seen.md). Nobody else has checked them yet.
+These follow [the rule for changes](named-and-seen.md).
 
 | Test | Why it changed |
 |---|---|
@@ -962,12 +977,17 @@ These follow [the rule for changes](named-and-seen.md). Nobody else has checked 
 | The lab's simulation | It runs at level 18, and its uploads say what they have seen in place of a link. Its curator gives the same answers as before for a reading that was called off (TC7), which `recognise` now reports otherwise. The test of a keeping asks `refuse_unseen`, and also requires the refusal without the header |
 | `chaos` | Its `revive=0` sends the header |
 | The promise check's curators | A correction and a replacement first read the context's version. 412 and 428 are allowed only where another correction of that run, or the deposit's withdrawal, may have come between. A correction that was never sent, or got 412, may no longer take effect, which is stricter |
-| The directory's tests of levels and bars | They use levels 17 and 18, and both dropped levels | The same assertions. No second reader yet |
-| The promise check, with `--upgrade-from` | It has no excuses for the last release, sends copies of withdrawn scans, and lacks REP-5. With `--mishaps`, an old binary must refill and no longer refuse, since level 18 has no format of the log | Stricter, but for the rule about a release that is refused now. No second reader yet |
-| Five probes of meshes with nodes of 0.4.0, and the old invitation in `serving_mesh_at_a_dropped_level_is_refused` | Deleted. Three other probes take 0.5.0 as the old release. `index_of_040_is_built_again` stops the mesh and does not go back, and JN15's probe plays the clone | Such nodes are refused, which a probe shows. `an_invitation_that_0_3_0_wrote_is_refused_and_replaces_no_key` stays. No second reader yet |
-| The simulation's receipts, and `a_tip_that_was_late_for_an_earlier_number_makes_no_dispute_of_a_later_one` | No receipt may come before its tip, and a full disk fails the tip too. The scene also fails a tip, and expects it to be written in the end, where it expected a mark. Its planted bug is now a confirmation without a tip | Stricter. No second reader yet |
-| `a_dot_is_a_stop` | It is now `a_dot_is_refused_where_a_stop_and_a_gap_differ` | Reading a dot as a stop was TR2. FI8's probe is unchanged. No second reader yet |
-| `test_the_results_that_a_release_has_saved_can_be_merged` | The two rows of `absent` must be `not_searchable`, and all else is as 0.5.0 wrote it | They rested on a holding without a form, which was TR6. No second reader yet |
-| The model of logins, and `a_revocation_names_whom_it_may_have_missed` | The model takes another address only with `--replace`, knows the addresses of logins, and refuses more second names. The scene requires that a sheet with a revoked person's address is refused, and lists it after `--email` | They expected what TG1 to TG4 and TG6 report. Stricter. No second reader yet |
-| `replacement_loses_the_context` | It names the deposit's number, since a bare `--replace` is refused if its lab was down when it began (TS3) | The same scene and assertions. No second reader yet |
-| `a_handover_in_a_lab_of_three_waits_for_both_other_nodes` | It names the peers' keys, where it gave their count. A further node checks in too, and must not stand in for the silent one | Stricter. No second reader yet |
+
+### What the second readers found
+
+The tester of each group of fixes read that group's changed tests, and had written none of them. They found the tests as strict as before, stricter, or eased for a sound reason, except for these.
+
+| Test | Finding | What followed |
+|---|---|---|
+| The lab simulation's `drop_lost_promises`, `is_spared` and `note_reported_revival` | Their reason is sound, but they excuse too much, and may hide faults | They now hold only in the new plan `forks`. The older plans pass without them. [JN55](bugs/JN55-simulation-was-eased.md) has the rest |
+| The promise check's `new=true` | It would have hidden TH2 | It needs a recorded loss of that node's disk |
+| The probes of slow links, `starved_gateway_misdates_requests`, and the promise check's excuses for late answers | They hid a fault, or can hardly show one | GA3, GA6 and GA7 are open |
+| The probe of OP14 | It no longer checks a `--sync` that is repeated as typed | LG6 is open |
+| The runner's tests | A link from the README to a fixed bug now passes outside the written list | Nothing. There is no such link |
+| The probe of W220, and `bars_beside_nodes_of_040` | The first now shows only that 0.4.0 is refused. The second was deleted, and could have moved to 0.5.0 | Nothing |
+| The random test of curators' commands | Its held commands have one file and no retries, so it could not find TS1 to TS3 or TS8 | Those have probes of their own |
