@@ -991,3 +991,11 @@ The tester of each group of fixes read that group's changed tests, and had writt
 | The runner's tests | A link from the README to a fixed bug now passes outside the written list | Nothing. There is no such link |
 | The probe of W220, and `bars_beside_nodes_of_040` | The first now shows only that 0.4.0 is refused. The second was deleted, and could have moved to 0.5.0 | Nothing |
 | The random test of curators' commands | Its held commands have one file and no retries, so it could not find TS1 to TS3 or TS8 | Those have probes of their own |
+
+One more reader took the tests that the fixes of those testers' finds changed, and found none that hides a fault. These gaps remain.
+
+- No test has the 413 for too many forms any more.
+- `replacement_loses_the_context` no longer tries a bare `--replace`, and may miss its race.
+- `policy_lag.py` drops an entry of `unreached_nodes` that it does not know.
+- The promise check's excuse for `new=true` never expires after a lost disk.
+- `slow_reader.py` does not notice a 503 for its further read.

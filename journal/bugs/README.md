@@ -147,6 +147,7 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | V7 | [One crash stops a directory of three that has a replica down](V7-one-crash-stops-the-directory.md) |
 | W212 | [An earlier backup takes revocations that a revoked replica could make up](W212-earlier-backup-trusts-a-revoked-replica.md) |
 | W241 | [A run whose replacement is lost in a restore has no reading left](W241-withdrawal-outlasts-its-replacement.md) |
+| W294 | [A gateway that was short of CPU completed nothing, and refused late](W294-gateway-short-of-cpu-collapses.md) |
 | W300 | [After an orderly shutdown, one replica that does not return stops all searches](W300-shutdown-needs-every-replica.md) |
 | W500 | [A lab's work for each change grows with its history](W500-a-labs-work-grows-with-its-history.md) |
 | W575 | [One abandoned machine can take receipts' numbers from two damaged ledgers](W575-abandoned-machine-outranks-damaged-ledgers.md) |
@@ -1134,7 +1135,6 @@ Many causes of open bugs come from reading, so confirm each before you mend it.
 | W291 | [`lab settle --adopt` doubled live scans unasked](W291-adoption-doubles-live-scans.md) |
 | W292 | [A node that lost `peers.json` forgot a peer that was dropped](W292-lost-list-forgets-a-dropped-peer.md) |
 | W293 | [A grant with `--lift` ended a removal even if it then failed](W293-failed-grant-lifts-a-removal.md) |
-| W294 | [A gateway that was short of CPU completed nothing, and refused late](W294-gateway-short-of-cpu-collapses.md) |
 | W295 | [Regionals that were short of CPU gave partial answers, and nobody was refused](W295-avoided-regionals-hide-their-lag.md) |
 | W301 | [A replica's `/healthz` says `ok` while it serves nobody](W301-waiting-replica-is-called-well.md) |
 | W302 | [`lab doctor` blames the clock for lapsed certificates](W302-doctor-blames-the-clock.md) |

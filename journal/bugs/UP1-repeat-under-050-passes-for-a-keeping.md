@@ -1,6 +1,6 @@
 # UP1: A replacement that was repeated under 0.5.0 makes the next plain one get 428
 
-It is open. Found by the promise check's upgrade from 0.5.0, which fails by it (TIM-3) in two runs of three.
+It is open. Found by the promise check's upgrade from 0.5.0, which fails by it (TIM-3) in three runs of four.
 
 ## How it shows
 
@@ -18,4 +18,4 @@ We know of none that still protects the true keepings of 0.5.0. The check's cura
 
 [`repeat_under_050_passes_for_a_keeping`](../../checks/probes/upgrades/repeat_under_050_passes_for_a_keeping.py) is expected to fail.
 
-The same three runs of that check also missed its share of good batches (UPG-1): 52% and 56% on four full cores, and 96.8% on eight cores of a busy machine. None lost, revived or misjudged anything. It has not run on an idle machine.
+The first three runs of that check also missed its share of good batches (UPG-1): 52% and 56% on four full cores, and 96.8% on eight cores of a busy machine. On twelve idle cores all 6,241 batches were good, and each of the three refusals followed such a repeat. No run lost or revived anything.

@@ -1,5 +1,7 @@
 # W294: A gateway that was short of CPU completed nothing, and refused late
 
+**It is open again.** On idle cores its probe had 166 good batches a second of 299, and 108 of 599, with no slow reply. On a busy machine it failed with 0.5.0 too. We have not traced that. The text below is older.
+
 An independent stress test of 0.4.0 found it.
 
 ## How it showed
